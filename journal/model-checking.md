@@ -23,3 +23,12 @@ The client's R8 differs from the first statement of the rule: it requests digest
 pending, and disqualifies a replica that misses a write acknowledged during the request. The model was
 changed to match, which raised the largest search from 4.6 to 11.5 million states. It found no
 violation, and found one as soon as the disqualification was removed.
+
+## Searches that do not fit in CI
+
+The largest search in `spec/scenarios.txt` takes about 90 s and 2 GiB on one core. Two larger ones were left out:
+
+| Scenario | Result |
+|---|---|
+| A move and a restart, `1 1 1 1 0 none` | No violation in all 75 million states; 10 minutes and 12 GiB |
+| A move and a second attachment, `2 1 1 0 0 none` | Unfinished: over 16 GiB after 87 million states without a violation |
