@@ -17,9 +17,11 @@ from .record import (
     GARBAGE,
     SECTOR_BYTES,
     SECTORS_PER_BLOCK,
+    SNAPSHOT_ATTACHMENT,
     ZEROS,
     Command,
     Delay,
+    Deletion,
     Event,
     Fence,
     Limit,
@@ -57,11 +59,11 @@ class Report:
             self.violations[promise].append(f"{description}: {subject}")
 
 
-def find_earliest_fence_ns(gateway: str, requests: Sequence[Request], fence: Fence | None) -> float:
+def find_earliest_fence_ns(gateway: str, requests: Sequence[Request], command_ns: float) -> float:
     """Returns the time from which `gateway` may be fenced in the attachment of `requests`.
 
-    Besides a forced attach, a migration fences a gateway whose write was interrupted, if the other
-    gateway has written since.
+    Besides the command at `command_ns`, a migration fences a gateway whose write was interrupted,
+    if the other gateway has written since.
     """
     writes = [each for each in requests if each.is_write()]
     failed_ns = min(
@@ -73,13 +75,16 @@ def find_earliest_fence_ns(gateway: str, requests: Sequence[Request], fence: Fen
         for each in writes
         if each.gateway != gateway and (each.error or each.end_ns > failed_ns)
     ]
-    return min([fence.start_ns if fence else math.inf, *conflict_times])
+    return min([command_ns, *conflict_times])
 
 
-def check_replies(requests: Sequence[Request], fence: Fence | None, report: Report) -> None:
-    """Checks the errors and the integrity of the replies of one attachment."""
+def check_replies(requests: Sequence[Request], command_ns: float, report: Report) -> None:
+    """Checks the errors and the integrity of the replies of one attachment.
+
+    `command_ns` is the start of the forced attach or the deletion that ended it, or infinity.
+    """
     earliest_fence_ns = {
-        gateway: find_earliest_fence_ns(gateway, requests, fence)
+        gateway: find_earliest_fence_ns(gateway, requests, command_ns)
         for gateway in {each.gateway for each in requests if each.error}
     }
     for request in requests:
@@ -193,7 +198,8 @@ def convert_snapshot_to_read(
     """Returns a read of the volume that is linearizable only if `image` is crash-consistent.
 
     The read starts with the last write that the image holds, so it must include every write that
-    was acknowledged before that one. It ends after the writes that the snapshot may include.
+    was acknowledged before that one. Only the holder's writes count for this, since those of a
+    fenced gateway cannot depend on them. It ends after the writes that the snapshot may include.
     """
     contents = set(image) - {ZEROS}
     start_ns, end_ns = snapshot.start_ns, snapshot.end_ns
@@ -205,7 +211,8 @@ def convert_snapshot_to_read(
         if write.content[0][0] in contents:
             is_earlier = write.start_ns <= snapshot.end_ns
             report.add_check(Promise.SNAPSHOTS, is_earlier, f"{snapshot} has a later write", write)
-            start_ns = max(start_ns, min(write.start_ns, snapshot.end_ns))
+            if write.attachment >= snapshot.attachment:
+                start_ns = max(start_ns, min(write.start_ns, snapshot.end_ns))
     runs = [(content, len(list(run))) for content, run in itertools.groupby(image)]
     return Request(
         snapshot.name, NO_ATTACHMENT, "", 0, Command.READ, 0, len(image), start_ns, end_ns, "", runs
@@ -268,14 +275,18 @@ def check_events(events: Iterable[Event], delays: Sequence[Delay] = ()) -> Repor
     report = Report()
     histories = defaultdict(list)
     attachments = defaultdict(list)
-    fences, snapshots, origins, limits = {}, [], {}, []
+    fences, snapshots, origins, limits = [], [], {}, []
+    fencing_command_ns = {}
     for event in events:
         match event:
             case Request():
                 histories[event.history].append(event)
                 attachments[event.history, event.attachment].append(event)
             case Fence():
-                fences[event.history, event.attachment] = event
+                fences.append(event)
+                fencing_command_ns[event.history, event.attachment] = event.start_ns
+            case Deletion():
+                fencing_command_ns[event.snapshot, SNAPSHOT_ATTACHMENT] = event.start_ns
             case Limit():
                 limits.append(event)
             case Snapshot():
@@ -286,10 +297,10 @@ def check_events(events: Iterable[Event], delays: Sequence[Delay] = ()) -> Repor
                 report.add_check(event.promise, event.is_kept, "not true", event.description)
 
     for key, requests in attachments.items():
-        check_replies(requests, fences.get(key), report)
+        check_replies(requests, fencing_command_ns.get(key, math.inf), report)
     for limit in limits:
         check_limit(limit, histories.get(limit.history, []), report)
-    for fence in fences.values():
+    for fence in fences:
         check_fence(fence, histories.get(fence.history, []), delays, report)
     images = {each.name: assemble_image(histories.pop(each.name, []), report) for each in snapshots}
     for history, requests in histories.items():

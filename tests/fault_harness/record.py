@@ -22,6 +22,8 @@ GARBAGE = -1
 
 # The `error` of a request whose connection closed before the reply.
 DISCONNECTED = "disconnected"
+# The `attachment` of every read of a snapshot.
+SNAPSHOT_ATTACHMENT = 0
 
 
 class Promise(StrEnum):
@@ -127,12 +129,23 @@ Delay = LinkCut | ServerPause
 
 
 class Snapshot(NamedTuple):
-    """The creation of the snapshot `name` of `history`, from its first attempt to its success."""
+    """The creation of the snapshot `name` of `history`, from its first attempt to its success.
+
+    `attachment` is that of the holder at the time.
+    """
 
     name: str
     history: str
+    attachment: int
     start_ns: int
     end_ns: int
+
+
+class Deletion(NamedTuple):
+    """The first attempt to delete `snapshot`, from which on its readers may get errors."""
+
+    snapshot: str
+    start_ns: int
 
 
 class Origin(NamedTuple):
@@ -168,7 +181,7 @@ class Note(NamedTuple):
     description: str
 
 
-Event = Request | Fence | Delay | Snapshot | Origin | Limit | Observation | Note
+Event = Request | Fence | Delay | Snapshot | Deletion | Origin | Limit | Observation | Note
 EVENT_TYPES = {event_type.__name__: event_type for event_type in get_args(Event)}
 
 

@@ -1,18 +1,30 @@
 """Records the content of a snapshot as NBD, an export and a restored backup return it."""
 
+import contextlib
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 from .command_line import PROGRESS_TIMEOUT_SECONDS, CommandLine, ProgressError
 from .load import Load, Target
 from .payload import decode_payload
-from .record import SECTOR_BYTES, Command, Observation, Promise, RecordWriter, Request
+from .record import (
+    SECTOR_BYTES,
+    SNAPSHOT_ATTACHMENT,
+    Command,
+    Observation,
+    Promise,
+    RecordWriter,
+    Request,
+)
 from .volume_commands import VolumeCommands
 from .workload import FixedWorkload, generate_scan
 
 SCAN_RATE = 600
+# Lasts about 4 s, in which the servers free the blocks of a deleted snapshot.
+BACKGROUND_PASS_COUNT = 10
 
 
 class SnapshotInfo(NamedTuple):
@@ -36,7 +48,7 @@ def record_image(path: Path, snapshot: SnapshotInfo, record: RecordWriter) -> No
             record.write_event(
                 Request(
                     snapshot.name,
-                    0,
+                    SNAPSHOT_ATTACHMENT,
                     path.name,
                     0,
                     Command.READ,
@@ -59,16 +71,19 @@ class SnapshotReader:
 
     def read_snapshot(self, snapshot: SnapshotInfo, gateway: str) -> None:
         """Reads all of `snapshot`, attaching it again if `gateway` restarts."""
-        uri = self._commands.attach_volume(snapshot.name, gateway)
-        target = Target(uri, gateway, snapshot.sector_count, snapshot.name, attachment=0)
-        workload = FixedWorkload(generate_scan(snapshot.sector_count))
-        scan = Load(target, workload, self._record, SCAN_RATE)
+        scan = self._start_scan(snapshot, gateway, pass_count=1)
         deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
         while not scan.is_finished_within(timeout_seconds=3):
             if time.monotonic() > deadline:
                 raise ProgressError(f"the scan of {snapshot.name} did not finish")
             self._command_line.try_command(f"volume attach {snapshot.name} --gateway {gateway}")
-        self._command_line.try_command(f"volume detach {snapshot.name} --gateway {gateway}")
+        self._stop_scan(scan)
+
+    @contextlib.contextmanager
+    def read_in_background(self, snapshot: SnapshotInfo, gateway: str) -> Iterator[None]:
+        scan = self._start_scan(snapshot, gateway, BACKGROUND_PASS_COUNT)
+        yield
+        self._stop_scan(scan)
 
     def restore_backup(self, base: SnapshotInfo, snapshot: SnapshotInfo, volume: str) -> None:
         """Exports `base` and the changes until `snapshot`, and restores both to a new `volume`."""
@@ -87,3 +102,14 @@ class SnapshotReader:
             self._commands.export_image(restored_snapshot, restored)
             record_image(restored, snapshot, self._record)
         self._commands.delete_volume(volume)
+
+    def _start_scan(self, snapshot: SnapshotInfo, gateway: str, pass_count: int) -> Load:
+        uri = self._commands.attach_volume(snapshot.name, gateway)
+        target = Target(uri, gateway, snapshot.sector_count, snapshot.name, SNAPSHOT_ATTACHMENT)
+        workload = FixedWorkload(list(generate_scan(snapshot.sector_count)) * pass_count)
+        return Load(target, workload, self._record, SCAN_RATE)
+
+    def _stop_scan(self, scan: Load) -> None:
+        scan.stop_requests()
+        target = scan.target
+        self._command_line.try_command(f"volume detach {target.history} --gateway {target.gateway}")

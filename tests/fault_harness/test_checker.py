@@ -12,8 +12,10 @@ from .record import (
     DISCONNECTED,
     GARBAGE,
     SECTORS_PER_CHUNK,
+    SNAPSHOT_ATTACHMENT,
     ZEROS,
     Command,
+    Deletion,
     Extent,
     Fence,
     Limit,
@@ -46,14 +48,19 @@ def make_read(interval, content, **fields):
     return make_request(Command.READ, interval, sectors, **fields)
 
 
-def make_snapshot(interval, *block_contents):
+def make_snapshot_read(interval, content, **fields):
+    return make_read(interval, content, history="v@s", attachment=SNAPSHOT_ATTACHMENT, **fields)
+
+
+def make_snapshot(interval, *block_contents, attachment=1):
     sectors = [content for content in block_contents for _ in range(8)]
-    return [Snapshot("v@s", "v", *interval), make_read((90, 91), sectors, history="v@s")]
+    return [Snapshot("v@s", "v", attachment, *interval), make_snapshot_read((90, 91), sectors)]
 
 
 INTERRUPTED_WRITE = [make_write((0, 1), 1), make_write((2, 3), 2, error=DISCONNECTED)]
 CONCURRENT_WRITES = [make_write((0, 5), 1), make_write((1, 4), 2)]
 ORDERED_WRITES = [make_write((2, 3), 1), make_write((4, 5), 2, first_sector=8)]
+DELETED_SNAPSHOT = [make_write((0, 1), 1), *make_snapshot((2, 3), 1), Deletion("v@s", 95)]
 
 VALID_HISTORIES = {
     "unwritten block": [make_read((0, 1), ZEROS)],
@@ -88,6 +95,12 @@ VALID_HISTORIES = {
         make_request(Command.BLOCK_STATUS, (4, 5), [ZEROS] * 8),
     ],
     "snapshot during writes": [*ORDERED_WRITES, *make_snapshot((1, 9), 1, ZEROS)],
+    "snapshot holds a write of the fenced holder without an earlier one of the new": [
+        make_write((2, 3), 1, attachment=2),
+        make_write((4, 5), 2, first_sector=8),
+        *make_snapshot((1, 9), ZEROS, 2, attachment=2),
+    ],
+    "deleted snapshot fails": [*DELETED_SNAPSHOT, make_snapshot_read((94, 96), [], error="EIO")],
     "clone": [
         make_write((0, 1), 1),
         *make_snapshot((2, 3), 1),
@@ -190,7 +203,13 @@ INVALID_SNAPSHOTS = {
     "changes": [
         make_write((0, 9), 1),
         *make_snapshot((1, 2), ZEROS),
-        make_read((92, 93), 1, history="v@s"),
+        make_snapshot_read((92, 93), 1),
+    ],
+    "changes after its deletion": [*DELETED_SNAPSHOT, make_snapshot_read((96, 97), ZEROS)],
+    "holds a write without an earlier one of the fenced holder": [
+        make_write((2, 3), 1),
+        make_write((4, 5), 2, first_sector=8, attachment=2),
+        *make_snapshot((1, 9), ZEROS, 2, attachment=2),
     ],
 }
 
@@ -202,6 +221,10 @@ OTHER_VIOLATIONS = {
     "error before a fence": (
         Promise.NO_ERRORS,
         [make_write((0, 1), 1, error="EIO"), Fence("v", 1, 2, 3)],
+    ),
+    "error before a snapshot's deletion": (
+        Promise.NO_ERRORS,
+        [*DELETED_SNAPSHOT, make_snapshot_read((93, 94), [], error="EIO")],
     ),
     "sharer is served after a fence": (
         Promise.FENCING,

@@ -13,6 +13,7 @@ from .record import (
     SECTOR_BYTES,
     SECTORS_PER_BLOCK,
     SECTORS_PER_CHUNK,
+    Deletion,
     Fence,
     Limit,
     Observation,
@@ -135,6 +136,8 @@ class VolumeDriver:
         start_ns = time.monotonic_ns()
         self._attach_volume(self._choose_gateway(*old_loads), "--force")
         self._record.write_event(Fence(self._history, attachment, start_ns, self._attach_time_ns))
+        if self._random.random() < 0.4:
+            self._random.choice([self._create_snapshot, self._roll_back])()
         self._keep_load_running()
         for load in old_loads:
             load.stop_requests()
@@ -246,13 +249,18 @@ class VolumeDriver:
         start_ns = time.monotonic_ns()
         self._commands.create_snapshot(snapshot.name)
         end_ns = time.monotonic_ns()
-        self._record.write_event(Snapshot(snapshot.name, self._history, start_ns, end_ns))
+        attachment = self._load.target.attachment
+        self._record.write_event(Snapshot(name, self._history, attachment, start_ns, end_ns))
         self._snapshots.append(snapshot)
         self._read_snapshot(snapshot)
 
     def _delete_snapshot(self, snapshot: SnapshotInfo) -> None:
+        """Deletes `snapshot` while it is read, which may fail but never return other content."""
         self._read_snapshot(snapshot)
-        self._commands.delete_snapshot(snapshot.name)
+        with self._snapshot_reader.read_in_background(snapshot, self._choose_gateway()):
+            self._record.write_event(Deletion(snapshot.name, time.monotonic_ns()))
+            self._commands.delete_snapshot(snapshot.name)
+            self._keep_load_running()
         self._snapshots.remove(snapshot)
 
     def _read_snapshot(self, snapshot: SnapshotInfo) -> None:
