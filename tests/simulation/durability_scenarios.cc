@@ -125,8 +125,8 @@ void roll_back_behind_client(Scheduler& scheduler) {
 }
 
 /// A mistake that every server shares, such as a restore of the wrong images, must be reversible.
-void roll_back_every_replica(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
+void roll_back_and_restore_servers(Simulation& simulation, Duration downtime) {
+  Scheduler& scheduler = simulation.scheduler;
   std::vector<std::pair<SimulatedDisk*, SimulatedDisk::Image>> images;
   simulation.workload.cover_volumes(OperationKind::kWrite);
   for (ServerNode& server : simulation.cluster.get_servers()) {
@@ -138,7 +138,7 @@ void roll_back_every_replica(Scheduler& scheduler) {
   scheduler.run_for(simulation.environment.parameters.monitor.position_interval + 2s);
   const auto exchange_images = [&] {
     std::ranges::for_each(simulation.cluster.get_servers(), &Node::lose_power);
-    scheduler.run_for(simulation.environment.parameters.monitor.failure_timeout + 1s);
+    scheduler.run_for(downtime);
     for (auto& [disk, image] : images) {
       const SimulatedDisk::Image replaced = disk->take_snapshot();
       disk->restore_snapshot(image);
@@ -151,6 +151,18 @@ void roll_back_every_replica(Scheduler& scheduler) {
   require_stall(simulation, 5s);
   exchange_images();
   simulation.require_convergence();
+}
+
+void roll_back_every_replica(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
+  roll_back_and_restore_servers(simulation,
+                                simulation.environment.parameters.monitor.failure_timeout + 1s);
+}
+
+/// At the first server's rollback check, the monitors still count the other copies as complete.
+void roll_back_within_failure_timeout(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
+  roll_back_and_restore_servers(simulation, simulation.random.generate_duration({}, 500ms));
 }
 
 /// After a power cut, one disk of every server becomes readable only after the server has started.
@@ -333,6 +345,7 @@ std::vector<Scenario> list_durability_scenarios() {
           {"roll_back_behind_heartbeats", roll_back_behind_heartbeats},
           {"roll_back_behind_client", roll_back_behind_client},
           {"roll_back_every_replica", roll_back_every_replica},
+          {"roll_back_within_failure_timeout", roll_back_within_failure_timeout},
           {"start_every_server_before_its_disk", start_every_server_before_its_disk},
           {"fill_file_systems", fill_file_systems},
           {"roll_back_undetectably", roll_back_undetectably},
