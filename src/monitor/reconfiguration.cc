@@ -121,7 +121,12 @@ bool Reconfiguration::is_move_obsolete(PartitionId partition_id) const {
     return map_.servers.at(server_id).weight == 0 ||
            (is_out_of_space && !tracker_.is_synchronized(server_id, partition_id));
   };
-  return std::ranges::any_of(row.target, is_unusable) ||
+  // Two members with failed disks wait for each other (rule R10). At most one of them is a replica,
+  // so dropping the move lets it recover.
+  const auto failed_count = std::ranges::count_if(row.get_members(), [&](ServerId server_id) {
+    return tracker_.get_copy_state(server_id, partition_id) == CopyState::kFailed;
+  });
+  return failed_count > 1 || std::ranges::any_of(row.target, is_unusable) ||
          !has_usable_majority(row.target, partition_id);
 }
 

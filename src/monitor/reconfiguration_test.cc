@@ -128,6 +128,16 @@ TEST_F(ReconfigurationTest, DropsTargetThatBlocksQuorumButNotForOneRestart) {
   EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 3}}));
 }
 
+TEST_F(ReconfigurationTest, DropsMoveWhenSecondMemberLosesItsDisk) {
+  run_epoch({1, 2, 4});
+  report_copy(4, CopyState::kFailed);
+  run_epoch({1, 2, 4});
+  EXPECT_TRUE(get_row().is_moving());
+  report_copy(3, CopyState::kFailed);
+  run_epoch({1, 2, 4});
+  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 3}}));
+}
+
 TEST_F(ReconfigurationTest, RetainsCopyUntilReplicatedAndReusesServerOnlyAfterDeletion) {
   set_row({.replicas = {1, 2, 4}});
   advance_time(1s);

@@ -1,6 +1,7 @@
 // Faults of disks.
 #include <spdlog/spdlog.h>
 
+#include "placement/map_history.h"
 #include "protocol/monitor_methods.h"
 #include "simulation/disk_damage.h"
 #include "simulation/faults.h"
@@ -40,8 +41,7 @@ void Faults::corrupt_disk() {
   }
 }
 
-void Faults::wipe_disk() {
-  ServerNode& server = choose_damaged_server();
+void Faults::restart_with_wiped_disks(ServerNode& server) {
   server.lose_power();
   for (SimulatedDisk& disk : server.get_disks()) {
     if (random_.generate_bool(0.7)) {
@@ -50,6 +50,37 @@ void Faults::wipe_disk() {
     }
   }
   schedule_start(server, generate_duration());
+}
+
+void Faults::wipe_disk() { restart_with_wiped_disks(choose_damaged_server()); }
+
+/// The fault model requires that the two servers are not replicas of the same partition. That could
+/// be false with a second partition, or with a map that is several epochs old.
+void Faults::wipe_move_source_and_target() {
+  if (parameters_.monitor.partition_count > 1) {
+    return;
+  }
+  const auto deadline = simulation_.scheduler.get_time() + parameters_.monitor.epoch_interval;
+  cluster_.get_operator().send_request(
+      kGetMonitorMap, {}, lifetime_.guard([this, deadline](const auto& reply) {
+        if (!reply || simulation_.scheduler.get_time() > deadline) {
+          return;
+        }
+        MapHistory history;
+        KOBALT_CHECK(history.apply_update(reply->map_update()));
+        const PartitionRow& row = history.get_map().rows.front();
+        for (const ServerId server_id : row.replicas) {
+          ServerNode* source = &cluster_.get_server(server_id);
+          if (row.is_moving() && !row.target.contains(server_id) &&
+              (damaged_server_ == nullptr || damaged_server_ == source)) {
+            damaged_server_ = source;
+            schedule_action({}, [this, source, target_id = row.get_members().back()] {
+              restart_with_wiped_disks(*source);
+              restart_with_wiped_disks(cluster_.get_server(target_id));
+            });
+          }
+        }
+      }));
 }
 
 void Faults::restore_old_disk() {

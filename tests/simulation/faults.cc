@@ -43,6 +43,7 @@ std::span<const Faults::Kind> Faults::list_kinds() {
       {"fail_disk_operations", &Faults::fail_disk_operations, kRestarts},
       {"corrupt_disk", &Faults::corrupt_disk},
       {"wipe_disk", &Faults::wipe_disk, kMoves | kRestarts},
+      {"wipe_move_source_and_target", &Faults::wipe_move_source_and_target, kMoves},
       {"restore_old_disk", &Faults::restore_old_disk, kRestarts},
       {"add_server", &Faults::add_server, kMoves},
       {"drain_server", &Faults::drain_server, kMoves},

@@ -9,7 +9,8 @@
 namespace kobalt {
 
 enum class DamageLimit : std::uint8_t {
-  /// Only one server loses stored data, so the cluster must recover without an operator.
+  /// Only one server loses stored data, and possibly the server that takes over its partition, so
+  /// the cluster must recover without an operator.
   kOneServer,
   /// Partitions may stall for good, but every answer must still be right.
   kNone,
@@ -62,6 +63,7 @@ class Faults {
   void fail_disk_operations();
   void corrupt_disk();
   void wipe_disk();
+  void wipe_move_source_and_target();
   void restore_old_disk();
 
   // Membership.
@@ -93,6 +95,7 @@ class Faults {
   void separate_for(const std::vector<Node*>& side, Duration duration);
   void lose_requests_for(Node& node, MethodId method_id, double probability, Duration duration);
   void set_disk_conditions_for(ServerNode& server, const DiskConditions& conditions);
+  void restart_with_wiped_disks(ServerNode& server);
 
   Simulation& simulation_;
   Random& random_;

@@ -117,6 +117,34 @@ void wipe_synchronized_target(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// Two replicas stay intact, so the partition must converge without an operator.
+void wipe_replica_and_target(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_move_parameters(scheduler, 5));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  lose_requests(simulation.cluster.get_servers(), kFetchBlocks.id);
+  auto replicas = shuffle_replicas(simulation);
+  drain_server(simulation, *replicas[0]);
+  if (simulation.random.generate_bool(0.5)) {
+    drain_server(simulation, *replicas[1]);
+    simulation.random.shuffle_elements(replicas);
+  }
+  const auto [wiped, stale, holder] = replicas;
+  const PartitionRow row = wait_until_moving(simulation);
+  ServerNode* target = &simulation.cluster.get_server(row.get_members().back());
+  // Of the replicas, only `holder` will retain these writes.
+  ClientNode& writer = *get_first_volume(simulation).current_node;
+  set_separated(simulation, writer, *stale, true);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  writer.crash_process();
+  simulation.environment.network.reset_connections(writer.get_host());
+  for (ServerNode* server : {wiped, target}) {
+    server->lose_power();
+    server->get_disks().front().wipe_contents();
+    server->start_process();
+  }
+  simulation.require_convergence();
+}
+
 void rebuild_from_recovering_source(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, 4));
   simulation.workload.cover_volumes(OperationKind::kWrite);
@@ -141,6 +169,7 @@ std::vector<Scenario> list_move_commit_scenarios() {
           {"move_without_repair", move_without_repair},
           {"move_with_reports_of_earlier_move", move_with_reports_of_earlier_move},
           {"wipe_synchronized_target", wipe_synchronized_target},
+          {"wipe_replica_and_target", wipe_replica_and_target},
           {"rebuild_from_recovering_source", rebuild_from_recovering_source}};
 }
 
