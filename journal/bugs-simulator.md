@@ -62,15 +62,24 @@ timeout's backoff only from attempt 200 on ended the stall in that same run.
 **An outdated failure mark stopped a move** (`random`, seed 927498 at commit 0d15c6a, 1 in a million). A disk
 that its server had run without came back with the mark "unlisted partitions are lost", so a target that
 had lost nothing counted as a lost copy. A replica then lost its disk, and each waited for the other. Fix:
-only the marks of registered disks count. Two real losses in those roles would still wait for each other,
-although two replicas are intact. Letting a lost copy skip another one would change rule R10 and the
-model, and was not tried.
+only the marks of registered disks count. Two real losses in those roles still waited for each other;
+see below.
 
 Seeds 1 to 1,000,000 of `random` then passed at commit 4709ab3.
 
 **A delayed heartbeat let two rolled-back servers erase their disks** (`roll_back_every_replica`, 1 in
 300). It came from the third server's dead process, and made that server count as holding a copy. The
 partition then needed an operator. Fix: a returning server counts only from its second heartbeat on.
+A server also asks twice before it erases a readable disk. `roll_back_within_failure_timeout` tests that:
+it fails in 100 of 100 seeds without the second request, and in 0 of 5,000 with it.
+
+**A replica and a new target that had both lost a disk waited for each other** (`wipe_replica_and_target`,
+85 in 100; `random`, 5 in 5,000 once it had the fault `wipe_move_source_and_target`). A lost copy must merge
+from every other member, and nobody merges from a lost copy. The monitors already dropped such a move if
+both servers were in `target`, which then has no majority, but not if the replica was the one that leaves.
+Fix: a move with two lost copies is dropped. Letting a lost copy skip another one would have changed rule
+R10; dropping changes no rule, and the model allows it in every state of a move. Afterwards 5,000 seeds of
+the scenario and 20,000 of `random` passed.
 
 ## Found by the profile
 
