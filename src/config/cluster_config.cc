@@ -12,6 +12,7 @@
 #include <random>
 #include <sstream>
 
+#include "base/host_port.h"
 #include "base/units.h"
 #include "config/text_file.h"
 
@@ -62,12 +63,8 @@ Result<std::string> parse_absolute_path(const toml::node& node) {
 }
 
 bool is_host_and_port(std::string_view address) {
-  const std::size_t colon_offset = address.rfind(':');
-  int port = 0;
-  return colon_offset != std::string_view::npos && colon_offset > 0 &&
-         address.find_first_of("/, ") == std::string_view::npos &&
-         absl::SimpleAtoi(std::string(address.substr(colon_offset + 1)), &port) && port > 0 &&
-         port <= UINT16_MAX;
+  const std::optional<HostPort> parsed = parse_host_port(address);
+  return parsed && parsed->port != 0 && address.find_first_of("/, ") == std::string_view::npos;
 }
 
 /// Parses a non-empty array whose elements are `scheme` followed by HOST:PORT.

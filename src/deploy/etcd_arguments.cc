@@ -1,8 +1,5 @@
 #include "deploy/etcd_arguments.h"
 
-#include <algorithm>
-#include <iterator>
-
 #include "security/credential_directory.h"
 
 namespace kobalt {
@@ -25,8 +22,14 @@ std::vector<std::string> make_etcd_arguments(const ClusterConfig& config,
                                      "--logger=zap",
                                      "--log-level=warn"};
   if (config.is_tls_enabled) {
-    std::ranges::copy(CredentialDirectory(config).get_etcd_tls_arguments(),
-                      std::back_inserter(arguments));
+    const CredentialDirectory directory(config);
+    for (const std::string prefix : {"--", "--peer-"}) {
+      arguments.insert(arguments.end(),
+                       {prefix + "client-cert-auth",
+                        prefix + "cert-file=" + directory.get_etcd_identity_path().string(),
+                        prefix + "key-file=" + directory.get_etcd_identity_path().string(),
+                        prefix + "trusted-ca-file=" + directory.get_etcd_trust_path().string()});
+    }
   }
   return arguments;
 }

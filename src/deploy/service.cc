@@ -9,15 +9,14 @@
 #include <array>
 #include <iterator>
 
+#include "base/host_port.h"
 #include "config/text_file.h"
 #include "deploy/etcd_arguments.h"
 
 namespace kobalt {
 
 std::string get_etcd_peer_url(const std::string& client_url) {
-  const std::size_t port_offset = client_url.rfind(':') + 1;
-  return client_url.substr(0, port_offset) +
-         std::to_string(std::stoi(client_url.substr(port_offset)) + 1);
+  return replace_port(client_url, parse_url_host_port(client_url).value().port + 1);
 }
 
 Service make_etcd_service(const ClusterConfig& config, std::size_t monitor_index,

@@ -3,7 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <httplib.h>
 
-#include <regex>
+#include "base/host_port.h"
 
 namespace kobalt {
 namespace {
@@ -24,15 +24,15 @@ bool configure_tls(httplib::SSLClient& client, const EtcdTlsFiles& files) {
 Result<EtcdEndpoint> EtcdEndpoint::create(const std::string& url, const EtcdTlsFiles& tls_files,
                                           Duration reply_timeout) {
   // httplib's own parser accepts only decimal digits in an IPv6 address.
-  std::smatch parts;
-  if (!std::regex_match(url, parts, std::regex(R"(http(s?)://\[?([^\]]+)\]?:(\d{1,5}))"))) {
+  const std::optional<HostPort> address = parse_url_host_port(url);
+  const bool uses_tls = url.starts_with("https://");
+  if (!address || !(uses_tls || url.starts_with("http://"))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "etcd endpoint '{}' is not http://HOST:PORT or https://HOST:PORT", url);
   }
-  const std::string host = parts[2];
-  const int port = std::stoi(parts[3]);
+  const auto& [host, port] = *address;
   std::shared_ptr<httplib::ClientImpl> client;
-  if (parts.length(1) == 0) {
+  if (!uses_tls) {
     client = std::make_shared<httplib::ClientImpl>(host, port);
   } else if (auto tls_client = std::make_shared<httplib::SSLClient>(host, port);
              configure_tls(*tls_client, tls_files)) {

@@ -1,6 +1,5 @@
 #include "io/socket_address.h"
 
-#include <absl/strings/numbers.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -8,8 +7,9 @@
 
 #include <array>
 #include <cstring>
-#include <limits>
 #include <memory>
+
+#include "base/host_port.h"
 
 namespace kobalt {
 namespace {
@@ -76,19 +76,12 @@ Result<SocketAddress> resolve_address(const std::string& address, NameLookup loo
   if (address.starts_with(kUnixAddressPrefix)) {
     return make_unix_address(std::string_view(address).substr(kUnixAddressPrefix.size()));
   }
-  const std::size_t colon_index = address.rfind(':');
-  std::uint32_t port = 0;
-  if (colon_index == std::string::npos || colon_index == 0 ||
-      !absl::SimpleAtoi(address.substr(colon_index + 1), &port) ||
-      port > std::numeric_limits<std::uint16_t>::max()) {
+  const std::optional<HostPort> parsed = parse_host_port(address);
+  if (!parsed) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid address \"{}\": expected HOST:PORT or unix:PATH", address);
   }
-  std::string host = address.substr(0, colon_index);
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
-  }
-  return resolve_host(host, std::to_string(port), lookup);
+  return resolve_host(parsed->host, std::to_string(parsed->port), lookup);
 }
 
 Result<FileDescriptor> create_socket(const SocketAddress& address) {

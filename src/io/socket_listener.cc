@@ -11,6 +11,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/host_port.h"
 #include "io/socket_address.h"
 
 namespace kobalt {
@@ -60,7 +61,7 @@ Result<std::string> bind_socket(int socket, const std::string& address, SocketAd
   static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
   sockaddr_in bound{};
   std::memcpy(&bound, &resolved.storage, sizeof(bound));
-  return fmt::format("{}:{}", address.substr(0, address.rfind(':')), ntohs(bound.sin_port));
+  return replace_port(address, ntohs(bound.sin_port));
 }
 
 }  // namespace

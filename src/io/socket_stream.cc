@@ -12,8 +12,9 @@ namespace {
 
 Result<FileDescriptor> start_connection(const SocketAddress& address) {
   Result<FileDescriptor> socket = create_socket(address);
-  // After an orderly close the kernel retransmits for minutes. A request that the caller has given
-  // up or repeated elsewhere would then arrive after its later ones.
+  // After an orderly close the kernel retransmits for minutes. A request that has timed out
+  // would then arrive long after the caller's later ones. An abort discards only the unsent bytes:
+  // the peer can still read those in its receive buffer.
   constexpr linger kAbortOnClose{.l_onoff = 1, .l_linger = 0};
   if (socket && ::setsockopt(socket->get_number(), SOL_SOCKET, SO_LINGER, &kAbortOnClose,
                              sizeof(kAbortOnClose)) != 0) {
@@ -76,7 +77,7 @@ void SocketStream::set_receive_paused(bool is_paused) {
 }
 
 bool SocketStream::is_peer_closed() const {
-  SocketAddress address{.size_bytes = sizeof(sockaddr_storage)};
+  SocketAddress address;
   ::getsockname(get_descriptor(), reinterpret_cast<sockaddr*>(&address.storage),
                 &address.size_bytes);
   // poll always reports POLLHUP, which a Unix socket has once both directions are shut down.

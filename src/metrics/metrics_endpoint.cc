@@ -1,12 +1,12 @@
 #include "metrics/metrics_endpoint.h"
 
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <ctime>
 #include <fstream>
 
+#include "base/host_port.h"
 #include "metrics/metrics_writer.h"
 
 namespace kobalt {
@@ -57,10 +57,8 @@ Result<void> MetricsEndpoint::start_listening(const std::string& address,
 }
 
 std::string derive_http_address(const std::string& service_address) {
-  std::uint32_t port = 0;
-  const bool has_port =
-      absl::SimpleAtoi(service_address.substr(service_address.rfind(':') + 1), &port) && port != 0;
-  return fmt::format("127.0.0.1:{}", has_port ? port + MetricsEndpoint::kDefaultPortOffset : 0);
+  const int port = parse_host_port(service_address).value_or(HostPort()).port;
+  return fmt::format("127.0.0.1:{}", port != 0 ? port + MetricsEndpoint::kDefaultPortOffset : 0);
 }
 
 }  // namespace kobalt

@@ -112,18 +112,6 @@ std::filesystem::path CredentialDirectory::get_etcd_trust_path() const {
   return path_ / kEtcdTrustFileName;
 }
 
-std::vector<std::string> CredentialDirectory::get_etcd_tls_arguments() const {
-  std::vector<std::string> arguments;
-  for (const std::string prefix : {"--", "--peer-"}) {
-    arguments.insert(
-        arguments.end(),
-        {prefix + "client-cert-auth", prefix + "cert-file=" + get_etcd_identity_path().string(),
-         prefix + "key-file=" + get_etcd_identity_path().string(),
-         prefix + "trusted-ca-file=" + get_etcd_trust_path().string()});
-  }
-  return arguments;
-}
-
 Result<CredentialFiles> issue_credential_files(const Authority& authority, PeerRole role,
                                                const ClusterConfig& config) {
   CredentialFiles files{

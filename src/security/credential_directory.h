@@ -38,8 +38,6 @@ class CredentialDirectory {
   [[nodiscard]] std::filesystem::path get_etcd_identity_path() const;
   /// The certificates of the authorities that they trust.
   [[nodiscard]] std::filesystem::path get_etcd_trust_path() const;
-  /// Returns the options that make etcd use these files and require them of its clients and peers.
-  [[nodiscard]] std::vector<std::string> get_etcd_tls_arguments() const;
 
  private:
   std::filesystem::path path_;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/host_port.h"
 #include "security/openssl_pointer.h"
 
 namespace kobalt {
@@ -80,9 +81,7 @@ std::string sign_authority(const Subject& subject, const Subject& issuer) {
 std::string list_alternative_names(const std::vector<std::string>& endpoints) {
   std::string names = "IP:127.0.0.1";
   for (const std::string& url : endpoints) {
-    const std::size_t host_offset = url.find("://") + 3;
-    std::string host = url.substr(host_offset, url.rfind(':') - host_offset);
-    std::erase_if(host, [](char character) { return character == '[' || character == ']'; });
+    const std::string host = parse_url_host_port(url).value().host;
     const OpenSslPointer<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> ip_address(
         a2i_IPADDRESS(host.c_str()));
     names += (ip_address ? ",IP:" : ",DNS:") + host;
