@@ -4,6 +4,8 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/fragment_blocks.h"
+
 namespace kobalt {
 
 std::vector<BlockRange> find_data_ranges(const ChunkFragment& fragment, BlockIndex range_blocks) {
@@ -23,36 +25,30 @@ std::vector<BlockRange> find_data_ranges(const ChunkFragment& fragment, BlockInd
 template <typename Function>
 void BlockTable::visit_blocks(const ChunkFragment& fragment, Function function) {
   buffers_.push_back(fragment.data);
-  std::size_t data_index = 0;
-  for (const BlockExtent& extent : fragment.extents) {
-    for (std::uint32_t index = extent.range.first_block; index < extent.range.get_end_block();
-         ++index) {
-      Block block{extent.version, extent.content};
-      if (extent.content == BlockContent::kData) {
-        block.checksum = fragment.checksums.empty() ? 0 : fragment.checksums[data_index];
-        block.data = fragment.data.data() + data_index++ * kBlockBytes;
-      }
-      if (index >= range_.first_block && index < range_.get_end_block()) {
-        function(blocks_[index - range_.first_block], block);
-      }
+  visit_fragment_blocks(fragment, [&](std::uint32_t index, const FragmentBlock& block) {
+    if (index >= range_.first_block && index < range_.get_end_block()) {
+      const bool has_checksum = block.data != nullptr && !fragment.checksums.empty();
+      function(blocks_[index - range_.first_block],
+               Block{block.extent->version, block.extent->content,
+                     has_checksum ? fragment.checksums[block.data_index] : 0, block.data});
     }
-  }
+  });
 }
 
 void BlockTable::add_fragment(const ChunkFragment& fragment) {
-  visit_blocks(fragment, [](Block& stored, const Block& offered) { stored = offered; });
+  visit_blocks(fragment, [](Block& stored, const Block& incoming) { stored = incoming; });
 }
 
 void BlockTable::merge_fragment(const ChunkFragment& fragment) {
-  visit_blocks(fragment, [](Block& stored, const Block& offered) {
-    if (offered.version > stored.version) {
-      stored = offered;
+  visit_blocks(fragment, [](Block& stored, const Block& incoming) {
+    if (incoming.version > stored.version) {
+      stored = incoming;
     }
   });
 }
 
 void BlockTable::remove_blocks(const ChunkFragment& fragment) {
-  visit_blocks(fragment, [](Block& stored, const Block& /*offered*/) { stored = {}; });
+  visit_blocks(fragment, [](Block& stored, const Block& /*incoming*/) { stored = {}; });
 }
 
 ChunkFragment BlockTable::build_fragment(std::span<const BlockIndex> indexes) const {
@@ -67,13 +63,7 @@ ChunkFragment BlockTable::build_fragment(std::span<const BlockIndex> indexes) co
     if (block.is_absent()) {
       continue;
     }
-    BlockExtent* last = fragment.extents.empty() ? nullptr : &fragment.extents.back();
-    if (last != nullptr && last->range.get_end_block() == index && last->version == block.version &&
-        last->content == block.content) {
-      ++last->range.block_count;
-    } else {
-      fragment.extents.push_back({{index, 1}, block.content, block.version});
-    }
+    append_extent_block(fragment, index, block.content, block.version);
     if (block.data != nullptr) {
       std::memcpy(fragment.data.data() + fragment.checksums.size() * kBlockBytes, block.data,
                   kBlockBytes);

@@ -44,7 +44,7 @@ class BlockTable {
   [[nodiscard]] ChunkFragment build_fragment() const;
 
  private:
-  /// Calls `function(stored, offered)` for each block that `fragment` has within the range.
+  /// Calls `function(stored, incoming)` for each block that `fragment` has within the range.
   template <typename Function>
   void visit_blocks(const ChunkFragment& fragment, Function function);
 

@@ -56,4 +56,8 @@ struct ByteRange {
   return left.first_block < right.get_end_block() && right.first_block < left.get_end_block();
 }
 
+[[nodiscard]] inline bool has_overlap(ByteRange left, ByteRange right) {
+  return left.offset_bytes < right.get_end() && right.offset_bytes < left.get_end();
+}
+
 }  // namespace kobalt

@@ -85,7 +85,7 @@ void ChunkOpener::finish_opening(ChunkIndex chunk_index, const Result<void>& res
 
 void ChunkOpener::mark_open(ChunkIndex chunk_index) {
   unsealed_.erase(chunk_index);
-  if (chunk_index < is_unopened_.size() && is_unopened_[chunk_index]) {
+  if (!was_opened(chunk_index)) {
     is_unopened_[chunk_index] = false;
     if (--unopened_count_ == 0) {
       is_unopened_ = std::vector<bool>();

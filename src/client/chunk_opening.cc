@@ -3,6 +3,7 @@
 #include "base/mutation.h"
 #include "client/attachment.h"
 #include "client/digest_query.h"
+#include "protocol/position_codec.h"
 #include "protocol/server_methods.h"
 
 namespace kobalt {
@@ -158,9 +159,7 @@ void ChunkOpening::seal_chunk(Digest digest) {
         [&server, partition_id = membership.get_partition_id(),
          handler = std::move(handler)](const Result<proto::DiskPosition>& reply) mutable {
           if (reply) {
-            server.record_position({reply->incarnation(),
-                                    static_cast<std::uint16_t>(reply->disk_index()),
-                                    reply->log_position()});
+            server.record_position(decode_disk_position(*reply));
           } else {
             server.hint_repair(partition_id);
           }

@@ -23,12 +23,12 @@ class MapFetcher {
   /// Looks for a newer map, at a bounded rate. For servers that fail without refusing the epoch.
   void poll_map();
 
+  [[nodiscard]] proto::GetMapRequest build_request() const;
   void handle_map_reply(const Result<proto::GetMapReply>& reply);
 
  private:
   void fetch_from_server(ServerConnection& server);
   void fetch_from_monitor();
-  [[nodiscard]] proto::GetMapRequest build_request() const;
 
   ServerPool& pool_;
   absl::flat_hash_set<ServerId> pending_sources_;

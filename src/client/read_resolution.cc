@@ -4,6 +4,7 @@
 #include <cstring>
 #include <vector>
 
+#include "base/fragment_blocks.h"
 #include "base/mutation.h"
 #include "client/membership.h"
 
@@ -11,46 +12,17 @@ namespace kobalt {
 namespace {
 
 /// One block of one reply.
-struct BlockView {
-  /// Null if the block is absent.
-  const BlockExtent* extent = nullptr;
+struct BlockView : FragmentBlock {
   Version effective_version;
-  /// Null unless the reply carries the block.
-  const std::byte* data = nullptr;
 };
 
-/// Visits the blocks of one reply in ascending order.
-class FragmentCursor {
- public:
-  explicit FragmentCursor(const ChunkFragment& fragment)
-      : fragment_(&fragment), next_data_(fragment.data.data()) {}
-
-  /// `block_index` starts at or before the first extent, and increases by 1 with each call.
-  BlockView read_block(std::uint32_t block_index) {
-    BlockView view;
-    if (!is_mutated("r6_ignore_seal_in_read")) {
-      view.effective_version = fragment_->seal;
-    }
-    if (extent_index_ == fragment_->extents.size() ||
-        block_index < fragment_->extents[extent_index_].range.first_block) {
-      return view;
-    }
-    view.extent = &fragment_->extents[extent_index_];
-    view.effective_version = std::max(view.effective_version, view.extent->version);
-    if (view.extent->content == BlockContent::kData) {
-      view.data = std::exchange(next_data_, next_data_ + kBlockBytes);
-    }
-    if (block_index + 1 == view.extent->range.get_end_block()) {
-      ++extent_index_;
-    }
-    return view;
+BlockView make_block_view(const FragmentBlock& block, Version seal) {
+  BlockView view{block, is_mutated("r6_ignore_seal_in_read") ? Version() : seal};
+  if (block.extent != nullptr) {
+    view.effective_version = std::max(view.effective_version, block.extent->version);
   }
-
- private:
-  const ChunkFragment* fragment_;
-  const std::byte* next_data_;
-  std::size_t extent_index_ = 0;
-};
+  return view;
+}
 
 bool lacks_data(const BlockExtent& extent) {
   return extent.content == BlockContent::kOmittedData || extent.content == BlockContent::kUnknown;
@@ -93,19 +65,6 @@ BlockView select_newest(std::span<const BlockView> views) {
   return newest;
 }
 
-void append_block(ChunkFragment& fragment, std::uint32_t block_index, const BlockExtent& source) {
-  if (!fragment.extents.empty()) {
-    BlockExtent& last = fragment.extents.back();
-    if (last.range.get_end_block() == block_index && last.content == source.content &&
-        last.version == source.version) {
-      ++last.range.block_count;
-      return;
-    }
-  }
-  fragment.extents.push_back(
-      {{static_cast<std::uint16_t>(block_index), 1}, source.content, source.version});
-}
-
 }  // namespace
 
 std::optional<ChunkFragment> resolve_read(std::span<const ChunkFragment* const> replies,
@@ -121,8 +80,8 @@ std::optional<ChunkFragment> resolve_read(std::span<const ChunkFragment* const> 
   std::vector<const std::byte*> data_blocks;
   for (std::uint32_t block = range.first_block; block < range.get_end_block(); ++block) {
     absl::InlinedVector<BlockView, kMaxMemberCount> views;
-    for (FragmentCursor& cursor : cursors) {
-      views.push_back(cursor.read_block(block));
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      views.push_back(make_block_view(cursors[index].read_block(block), replies[index]->seal));
     }
     const BlockView newest = select_newest(views);
     if (newest.extent == nullptr) {
@@ -131,7 +90,7 @@ std::optional<ChunkFragment> resolve_read(std::span<const ChunkFragment* const> 
     if (content == ReadContent::kData && lacks_data(*newest.extent)) {
       return std::nullopt;
     }
-    append_block(result, block, *newest.extent);
+    append_extent_block(result, block, newest.extent->content, newest.extent->version);
     if (newest.data != nullptr) {
       data_blocks.push_back(newest.data);
     }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/byte_range.h"
+
 namespace kobalt {
 
 template <typename T>
@@ -69,8 +71,8 @@ bool ReplayQueue::has_unordered_writes() const {
 bool ReplayQueue::overlaps_earlier_write(const Operation& operation,
                                          OperationList::const_iterator end) const {
   const auto overlaps = [&](const Operation& other) {
-    return other.is_write() && other.offset_bytes < operation.offset_bytes + operation.size_bytes &&
-           operation.offset_bytes < other.offset_bytes + other.size_bytes;
+    return other.is_write() && has_overlap(ByteRange{other.offset_bytes, other.size_bytes},
+                                           ByteRange{operation.offset_bytes, operation.size_bytes});
   };
   return operation.is_write() &&
          (std::ranges::any_of(running_, overlaps) || std::any_of(waiting_.begin(), end, overlaps));

@@ -6,6 +6,7 @@
 
 #include "base/mutation.h"
 #include "client/server_pool.h"
+#include "protocol/position_codec.h"
 #include "protocol/server_methods.h"
 
 namespace kobalt {
@@ -142,10 +143,7 @@ void ServerConnection::report_positions() {
   proto::ReportDiskPositionsRequest request;
   request.set_server_id(server_id_);
   for (const DiskPosition& position : positions_.get_positions()) {
-    proto::DiskPosition& encoded = *request.add_positions();
-    encoded.set_incarnation(position.incarnation);
-    encoded.set_disk_index(position.disk_index);
-    encoded.set_log_position(position.log_position);
+    *request.add_positions() = encode_disk_position(position);
   }
   call_method(kReportDiskPositions, request,
               [this](const Result<proto::Empty>& reply) { is_report_due_ |= !reply; });
@@ -165,8 +163,7 @@ void ServerConnection::send_probe() {
     probe_start_time_.reset();
     return;
   }
-  proto::GetMapRequest request;
-  request.set_known_epoch(pool_.get_map().epoch);
+  const proto::GetMapRequest request = pool_.get_map_fetcher().build_request();
   call_method(kGetServerMap, request, [this](const Result<proto::GetMapReply>& reply) {
     if (reply) {
       health_.mark_reachable();

@@ -10,6 +10,11 @@ constexpr Duration kThrottlePollInterval = std::chrono::microseconds(250);
 /// After this many resends to members that refuse the epoch, they get a repair hint instead.
 constexpr std::uint8_t kMaxResendCount = 3;
 
+MemberMask select_responsive(ServerPool& servers, const Membership& membership, TimePoint now) {
+  return membership.select_members(
+      [&](ServerId server_id) { return !servers.get_health(server_id).should_skip_write(now); });
+}
+
 }  // namespace
 
 WriteOperation::WriteOperation(PoolHandle<WriteOperation> handle, Attachment& attachment,
@@ -81,9 +86,7 @@ void WriteOperation::start_attempt() {
   phase_time_ = servers_.get_loop().get_time();
   quorum_ = WriteQuorum(attachment_.locate_chunk(chunk_index_));
   const Membership& membership = quorum_.get_membership();
-  const MemberMask responsive = membership.select_members([this](ServerId server_id) {
-    return !servers_.get_health(server_id).should_skip_write(phase_time_);
-  });
+  const MemberMask responsive = select_responsive(servers_, membership, phase_time_);
   send_requests(membership.has_quorum(responsive) ? responsive : membership.get_all_members());
   if (membership.get_size() == 0) {
     servers_.get_map_fetcher().poll_map();
@@ -223,8 +226,7 @@ void WriteOperation::resend_to_missing_members() {
   ++attempt_;
   quorum_ = quorum_.continue_in(attachment_.locate_chunk(chunk_index_));
   const TimePoint now = servers_.get_loop().get_time();
-  const MemberMask responsive = quorum_.get_membership().select_members(
-      [&](ServerId server_id) { return !servers_.get_health(server_id).should_skip_write(now); });
+  const MemberMask responsive = select_responsive(servers_, quorum_.get_membership(), now);
   send_requests(quorum_.get_idle() & responsive);
   add_backlogs();
   advance_state();

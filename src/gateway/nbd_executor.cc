@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/byte_range.h"
 #include "base/types.h"
 
 namespace kobalt::nbd {
@@ -55,8 +56,8 @@ void Executor::remove_source(const RequestSource& source) {
 bool Executor::overlaps_orphaned_write(const Request& request) const {
   return std::ranges::any_of(orphans_, [&](const Operation& orphan) {
     const Request& other = orphan.request;
-    return other.is_mutation() && other.offset_bytes < request.offset_bytes + request.size_bytes &&
-           request.offset_bytes < other.offset_bytes + other.size_bytes;
+    return other.is_mutation() && has_overlap(ByteRange{other.offset_bytes, other.size_bytes},
+                                              ByteRange{request.offset_bytes, request.size_bytes});
   });
 }
 

@@ -1,5 +1,6 @@
 #include "server/open_service.h"
 
+#include "protocol/position_codec.h"
 #include "server/admission.h"
 #include "server/store_query.h"
 
@@ -131,12 +132,7 @@ void OpenService::seal_chunk(const proto::SealChunkRequest& request, Responder r
               responder.send_error(result.error());
               return;
             }
-            const DiskPosition position = context_.get_position(disk);
-            proto::DiskPosition reply;
-            reply.set_incarnation(position.incarnation);
-            reply.set_disk_index(position.disk_index);
-            reply.set_log_position(position.log_position);
-            responder.send_reply(reply);
+            responder.send_reply(encode_disk_position(context_.get_position(disk)));
           }));
 }
 

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <ranges>
 
+#include "base/fragment_blocks.h"
 #include "base/mutation.h"
 
 namespace kobalt::storage {
@@ -18,17 +19,10 @@ constexpr std::uint32_t kMaxWarningsPerPeriod = 16;
 /// Repair hides the errors of a disk that still accepts writes, so they are limited separately.
 constexpr std::uint32_t kMaxDeviceErrorsPerPeriod = 256;
 
-void append_block_to_fragment(ChunkFragment& fragment, std::uint32_t block, BlockContent content,
-                              Version version) {
-  if (content == BlockContent::kUnknown && is_mutated("r1_report_unknown_as_absent")) {
-    return;
-  }
-  BlockExtent* last = fragment.extents.empty() ? nullptr : &fragment.extents.back();
-  if (last != nullptr && last->range.get_end_block() == block && last->content == content &&
-      last->version == version) {
-    ++last->range.block_count;
-  } else {
-    fragment.extents.push_back({make_range(block, block + 1), content, version});
+void report_block(ChunkFragment& fragment, std::uint32_t block, BlockContent content,
+                  Version version) {
+  if (content != BlockContent::kUnknown || !is_mutated("r1_report_unknown_as_absent")) {
+    append_extent_block(fragment, block, content, version);
   }
 }
 
@@ -38,24 +32,17 @@ ChunkFragment remove_bad_blocks(const ChunkFragment& fragment,
   ChunkFragment result{
       .seal = fragment.seal,
       .data = Buffer::allocate(fragment.data.size() - bad_indexes.size() * kBlockBytes)};
-  std::uint32_t data_index = 0;
-  for (const BlockExtent& extent : fragment.extents) {
-    for (std::uint32_t block = extent.range.first_block; block < extent.range.get_end_block();
-         ++block) {
-      BlockContent content = extent.content;
-      if (content == BlockContent::kData) {
-        if (std::ranges::binary_search(bad_indexes, data_index)) {
-          content = BlockContent::kUnknown;
-        } else {
-          std::memcpy(result.data.data() + result.checksums.size() * kBlockBytes,
-                      fragment.data.data() + data_index * kBlockBytes, kBlockBytes);
-          result.checksums.push_back(fragment.checksums[data_index]);
-        }
-        ++data_index;
-      }
-      append_block_to_fragment(result, block, content, extent.version);
+  visit_fragment_blocks(fragment, [&](std::uint32_t block_index, const FragmentBlock& block) {
+    BlockContent content = block.extent->content;
+    if (block.data != nullptr && std::ranges::binary_search(bad_indexes, block.data_index)) {
+      content = BlockContent::kUnknown;
+    } else if (block.data != nullptr) {
+      std::memcpy(result.data.data() + result.checksums.size() * kBlockBytes, block.data,
+                  kBlockBytes);
+      result.checksums.push_back(fragment.checksums[block.data_index]);
     }
-  }
+    report_block(result, block_index, content, block.extent->version);
+  });
   return result;
 }
 
@@ -147,8 +134,7 @@ void FragmentReader::capture_blocks(Read& read) const {
       read.references.push_back({entry.address, entry.checksum});
       read.fragment.checksums.push_back(entry.checksum);
     }
-    append_block_to_fragment(read.fragment, read.range.first_block + index, content,
-                             entry.get_version());
+    report_block(read.fragment, read.range.first_block + index, content, entry.get_version());
   }
 }
 
@@ -163,8 +149,8 @@ std::vector<ChunkFragment> FragmentReader::capture_layers(ChunkView& view) const
     LayerCursor cursor(view, &layers[index]);
     for (std::uint32_t block = 0; block < kBlocksPerChunk; ++block) {
       if (const IndexEntry& entry = cursor.find_block(block); entry.kind != EntryKind::kAbsent) {
-        append_block_to_fragment(fragments[index], block,
-                                 get_content(entry, ReadMode::kVersionsOnly), entry.get_version());
+        report_block(fragments[index], block, get_content(entry, ReadMode::kVersionsOnly),
+                     entry.get_version());
       }
     }
   }

@@ -2,48 +2,33 @@
 
 #include <algorithm>
 
+#include "base/fragment_blocks.h"
 #include "base/mutation.h"
 
 namespace kobalt::storage {
 namespace {
 
-/// One block of a fragment.
-struct IncomingBlock {
+/// The address of a data block is its index in the fragment's data.
+IndexEntry make_entry(const ChunkFragment& fragment, const FragmentBlock& block) {
   IndexEntry entry;
-  bool is_data_omitted = false;
-};
-
-/// Returns the blocks of a fragment, which must be requested consecutively.
-class FragmentCursor {
- public:
-  explicit FragmentCursor(const ChunkFragment& fragment)
-      : fragment_(fragment), extents_(fragment.extents) {}
-
-  IncomingBlock read_block(std::uint32_t block) {
-    IncomingBlock incoming;
-    if (extents_.empty() || block < extents_.front().range.first_block) {
-      return incoming;
-    }
-    const BlockExtent& extent = extents_.front();
-    extents_ = extents_.subspan(extent.range.get_end_block() == block + 1 ? 1 : 0);
-    IndexEntry& entry = incoming.entry;
-    entry.generation = extent.version.generation;
-    entry.sequence = extent.version.sequence;
-    entry.kind = extent.content == BlockContent::kZero ? EntryKind::kZero : EntryKind::kUnknown;
-    incoming.is_data_omitted = extent.content == BlockContent::kOmittedData;
-    if (extent.content == BlockContent::kData) {
-      entry.kind = EntryKind::kData;
-      entry.checksum = fragment_.checksums[data_index_];
-      entry.address = data_index_++;
-    }
-    return incoming;
+  if (block.extent == nullptr) {
+    return entry;
   }
+  entry.generation = block.extent->version.generation;
+  entry.sequence = block.extent->version.sequence;
+  entry.kind =
+      block.extent->content == BlockContent::kZero ? EntryKind::kZero : EntryKind::kUnknown;
+  if (block.extent->content == BlockContent::kData) {
+    entry.kind = EntryKind::kData;
+    entry.checksum = fragment.checksums[block.data_index];
+    entry.address = block.data_index;
+  }
+  return entry;
+}
 
- private:
-  const ChunkFragment& fragment_;
-  std::span<const BlockExtent> extents_;
-  std::size_t data_index_ = 0;
-};
+bool is_data_omitted(const FragmentBlock& block) {
+  return block.extent != nullptr && block.extent->content == BlockContent::kOmittedData;
+}
 
 }  // namespace
 
@@ -91,22 +76,23 @@ Result<void> MergePlanner::plan_merge(const ChunkFragment& fragment, BlockRange 
   bool has_block = false;
   for (std::uint32_t block = range.first_block; block < range.get_end_block(); ++block) {
     const IndexEntry& stored = stored_blocks.find_block(block);
-    const IncomingBlock incoming = incoming_blocks.read_block(block);
-    const Version version = incoming.entry.get_version();
+    const FragmentBlock incoming_block = incoming_blocks.read_block(block);
+    const IndexEntry incoming = make_entry(fragment, incoming_block);
+    const Version version = incoming.get_version();
     const bool is_replaced =
         version == stored.get_version()
-            ? is_repair(stored, incoming.entry)
+            ? is_repair(stored, incoming)
             : std::max(version, adopted_seal) > std::max(stored.get_version(), stored_seal) ||
                   (is_mutated("r1_store_lower_version") && version != Version{});
-    if (is_replaced && incoming.is_data_omitted && view_.is_complete()) {
+    if (is_replaced && is_data_omitted(incoming_block) && view_.is_complete()) {
       return make_error(ErrorCode::kConflict,
                         "the fragment omits the data of block_index={}, which has another version",
                         block);
     }
     if (is_replaced) {
-      change.replace_block(block, stored, incoming.entry);
+      change.replace_block(block, stored, incoming);
     }
-    has_block |= (is_replaced ? incoming.entry : stored).kind != EntryKind::kAbsent;
+    has_block |= (is_replaced ? incoming : stored).kind != EntryKind::kAbsent;
   }
   change.removes_layer = layer != nullptr && range == kWholeChunk && !has_block;
   return {};
