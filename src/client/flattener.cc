@@ -59,17 +59,18 @@ void Flattener::copy_pieces(ChunkIndex chunk_index, std::vector<BlockRange> piec
   }
   const BlockRange piece = pieces.back();
   pieces.pop_back();
-  auto copy_rest = [this, chunk_index,
-                    pieces = std::move(pieces)](const Result<void>& result) mutable {
+  auto copy_remaining_pieces = [this, chunk_index,
+                                pieces = std::move(pieces)](const Result<void>& result) mutable {
     result ? copy_pieces(chunk_index, std::move(pieces)) : finish_chunk(chunk_index, result);
   };
   attachment_.get_origin().read_blocks(
       {chunk_index, piece},
       lifetime_.guard([this, chunk_index, piece,
-                       copy_rest = std::move(copy_rest)](Result<ChunkFragment> blocks) mutable {
-        blocks
-            ? writer_.write_if_absent(chunk_index, piece, std::move(*blocks), std::move(copy_rest))
-            : copy_rest(forward_error(blocks));
+                       copy_remaining_pieces =
+                           std::move(copy_remaining_pieces)](Result<ChunkFragment> blocks) mutable {
+        blocks ? writer_.write_if_absent(chunk_index, piece, std::move(*blocks),
+                                         std::move(copy_remaining_pieces))
+               : copy_remaining_pieces(forward_error(blocks));
       }));
 }
 

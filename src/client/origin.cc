@@ -31,8 +31,8 @@ std::vector<BlockIndex> find_incomplete_lines(const ChunkFragment& own_blocks, B
   return lines;
 }
 
-ChunkFragment stack_fragments(BlockRange range, std::span<const ChunkFragment> lower,
-                              const ChunkFragment& upper) {
+ChunkFragment overlay_fragments(BlockRange range, std::span<const ChunkFragment> lower,
+                                const ChunkFragment& upper) {
   BlockTable table(range);
   for (const ChunkFragment& fragment : lower) {
     table.add_fragment(fragment);
@@ -84,8 +84,9 @@ void Origin::fill_absent_blocks(const ChunkRead& request, ChunkFragment own_bloc
       is_cached ? lines.size() : 1, read_lower_blocks,
       [range = request.range, own_blocks = std::move(own_blocks),
        callback = std::move(callback)](const Result<std::vector<ChunkFragment>>& lower) mutable {
-        callback(lower.map(
-            [&](const auto& fragments) { return stack_fragments(range, fragments, own_blocks); }));
+        callback(lower.map([&](const auto& fragments) {
+          return overlay_fragments(range, fragments, own_blocks);
+        }));
       });
 }
 

@@ -19,12 +19,12 @@ void RateLimiter::set_limits(const proto::VolumeLimits& limits) {
   schedule_release();
 }
 
-Duration RateLimiter::get_wait() const {
+Duration RateLimiter::get_delay() const {
   return std::max(operations_.spent_until, bytes_.spent_until) - loop_.get_time();
 }
 
 bool RateLimiter::try_charge(std::uint64_t size_bytes) {
-  if (get_wait() > Duration::zero()) {
+  if (get_delay() > Duration::zero()) {
     return false;
   }
   const auto charge = [&](Budget& budget, std::uint64_t unit_count) {
@@ -41,7 +41,7 @@ void RateLimiter::schedule_release() {
   if (waiting_.empty() || timer_.is_pending()) {
     return;
   }
-  timer_.start(std::max(get_wait(), Duration::zero()), [this] {
+  timer_.start(std::max(get_delay(), Duration::zero()), [this] {
     while (!waiting_.empty() && try_charge(waiting_.front().size_bytes)) {
       Task task = std::move(waiting_.front().task);
       waiting_.pop_front();

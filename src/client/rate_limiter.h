@@ -40,7 +40,7 @@ class RateLimiter {
     Task task;
   };
 
-  [[nodiscard]] Duration get_wait() const;
+  [[nodiscard]] Duration get_delay() const;
   bool try_charge(std::uint64_t size_bytes);
   void schedule_release();
 

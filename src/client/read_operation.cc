@@ -61,7 +61,7 @@ void ReadOperation::advance_state() {
 
 void ReadOperation::handle_map_change() {
   const bool is_waiting_on_retry =
-      state_ == State::kAskingAll || (state_ == State::kAskingHealthy && quorum_.has_failure());
+      state_ == State::kQueryingAll || (state_ == State::kQueryingHealthy && quorum_.has_failure());
   if (is_waiting_on_retry) {
     start_unless_blocked();
   }
@@ -75,15 +75,15 @@ void ReadOperation::handle_deadline() {
   if (state_ == State::kBlocked || state_ == State::kResolved) {
     return;
   }
-  if (is_epoch_obsolete() || (state_ == State::kAskingAll && quorum_.get_pending().none())) {
+  if (is_epoch_obsolete() || (state_ == State::kQueryingAll && quorum_.get_pending().none())) {
     start_unless_blocked();
     return;
   }
-  if (state_ == State::kAskingFewest && should_defer_hedge()) {
+  if (state_ == State::kQueryingFewest && should_defer_hedge()) {
     set_deadline(servers_.get_loop().get_time() + get_hedge_delay());
     return;
   }
-  state_ = state_ == State::kAskingFewest ? State::kAskingHealthy : State::kAskingAll;
+  state_ = state_ == State::kQueryingFewest ? State::kQueryingHealthy : State::kQueryingAll;
   quorum_.clear_failures();
   widen_requests();
 }
@@ -123,7 +123,7 @@ void ReadOperation::start_attempt() {
   quorum_.set_sufficient_members(readable);
   const MemberMask healthy = select_healthy(servers_, membership, now);
   deadline_ = kNever;
-  state_ = State::kAskingFewest;
+  state_ = State::kQueryingFewest;
   if ((readable & healthy).any()) {
     send_requests(select_least_loaded(servers_, membership, readable & healthy), request_.content);
   } else if (membership.has_quorum(healthy)) {
@@ -133,12 +133,12 @@ void ReadOperation::start_attempt() {
     // In an overloaded cluster every server is suspect, and asking all would triple the reads.
     send_requests(select_least_loaded(servers_, membership, reachable), request_.content);
   } else {
-    state_ = State::kAskingAll;
+    state_ = State::kQueryingAll;
     widen_requests();
     return;
   }
-  const MemberMask unasked_suspects = ~healthy & ~quorum_.get_pending();
-  membership.visit_members(unasked_suspects, [&](std::size_t member_index, ServerId server_id) {
+  const MemberMask unqueried_suspects = ~healthy & ~quorum_.get_pending();
+  membership.visit_members(unqueried_suspects, [&](std::size_t member_index, ServerId server_id) {
     if (servers_.get_health(server_id).claim_probe(now)) {
       send_requests(MemberMask().set(member_index), request_.content);
     }
@@ -213,20 +213,20 @@ void ReadOperation::evaluate_replies() {
     cancel_operation()(std::move(error));
     return;
   }
-  if (state_ == State::kAskingFewest) {
+  if (state_ == State::kQueryingFewest) {
     const Membership& membership = quorum_.get_membership();
     if (!quorum_.has_failure() &&
         (quorum_.get_pending() & select_healthy(servers_, membership, now)).any()) {
       return;
     }
-    state_ = State::kAskingHealthy;
+    state_ = State::kQueryingHealthy;
   }
   widen_requests();
 }
 
 void ReadOperation::widen_requests() {
   const TimePoint now = servers_.get_loop().get_time();
-  if (state_ == State::kAskingHealthy) {
+  if (state_ == State::kQueryingHealthy) {
     const MemberMask healthy = select_healthy(servers_, quorum_.get_membership(), now);
     const MemberMask eligible = quorum_.get_eligible(request_.content) & healthy;
     const MemberMask sufficient = eligible & quorum_.get_sufficient_members();
@@ -238,7 +238,7 @@ void ReadOperation::widen_requests() {
       set_deadline(now + get_hedge_delay());
       return;
     }
-    state_ = State::kAskingAll;
+    state_ = State::kQueryingAll;
   }
   send_requests(quorum_.get_eligible(request_.content), request_.content);
   if (quorum_.get_membership().get_size() == 0) {

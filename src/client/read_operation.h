@@ -39,12 +39,13 @@ class ReadOperation {
   enum class State : std::uint8_t {
     /// Waits for the chunk to be open (rule R6).
     kBlocked,
-    /// Asks one current replica, or else the least loaded quorum and one member of it for data.
-    kAskingFewest,
-    /// Hedging: asks a second current replica, or else every member that is not suspect, for data.
-    kAskingHealthy,
-    /// Asks every member for data, and retries those that fail.
-    kAskingAll,
+    /// Queries one current replica, or else the least loaded quorum and one member of it for data.
+    kQueryingFewest,
+    /// Hedging: queries a second current replica, or else every member that is not suspect, for
+    /// data.
+    kQueryingHealthy,
+    /// Queries every member for data, and retries those that fail.
+    kQueryingAll,
     /// Has a result, which may include an unacknowledged write.
     kResolved,
   };

@@ -63,7 +63,7 @@ void ServerHealth::record_reply(RequestKind kind, TimePoint send_time, TimePoint
     record_latency(kind, now - send_time, now);
   } else if (error_code == ErrorCode::kRecovering || error_code == ErrorCode::kOverloaded ||
              error_code == ErrorCode::kIoError) {
-    avoid_until(now + kAvoidanceAfterError);
+    extend_avoidance(now + kAvoidanceAfterError);
   }
   if (get_traffic(kind).remove_request(send_time, now) && kind == RequestKind::kWrite) {
     is_far_slower_ = std::exchange(has_slow_write_in_round_, false);
@@ -74,7 +74,7 @@ void ServerHealth::record_latency(RequestKind kind, Duration latency, TimePoint 
   const bool is_write = kind == RequestKind::kWrite;
   const Duration limit = latency_model_.get_limit(kind).get_delay();
   if (latency > 2 * limit) {
-    avoid_until(now + std::min(kAvoidanceMultiplier * latency, kMaxAvoidance));
+    extend_avoidance(now + std::min(kAvoidanceMultiplier * latency, kMaxAvoidance));
   }
   if (is_write && latency > std::max(kMinFarSlowerLatency, 2 * limit)) {
     is_far_slower_ = has_slow_write_in_round_ = true;

@@ -70,7 +70,7 @@ class ServerHealth {
                                        : (kind == RequestKind::kRead ? reads_ : large_reads_);
   }
   void record_latency(RequestKind kind, Duration latency, TimePoint now);
-  void avoid_until(TimePoint time) { avoidance_end_ = std::max(avoidance_end_, time); }
+  void extend_avoidance(TimePoint time) { avoidance_end_ = std::max(avoidance_end_, time); }
 
   const LatencyModel& latency_model_;
   std::uint64_t backpressure_bytes_;

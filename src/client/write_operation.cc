@@ -224,7 +224,7 @@ void WriteOperation::retire_or_schedule_resend() {
 void WriteOperation::resend_to_missing_members() {
   ++resend_count_;
   ++attempt_;
-  quorum_ = quorum_.continue_in(attachment_.locate_chunk(chunk_index_));
+  quorum_ = quorum_.transfer_acknowledgements(attachment_.locate_chunk(chunk_index_));
   const TimePoint now = servers_.get_loop().get_time();
   const MemberMask responsive = select_responsive(servers_, quorum_.get_membership(), now);
   send_requests(quorum_.get_idle() & responsive);

@@ -35,7 +35,7 @@ class WriteQuorum {
 
   /// Carries the acknowledgements over to a later epoch. They form no quorum there, so this is only
   /// for a write that is already durable.
-  [[nodiscard]] WriteQuorum continue_in(Membership membership) const {
+  [[nodiscard]] WriteQuorum transfer_acknowledgements(Membership membership) const {
     WriteQuorum next(std::move(membership));
     membership_.visit_members(acknowledged_, [&](std::size_t /*member_index*/, ServerId holder_id) {
       next.acknowledged_ |= next.membership_.select_members(

@@ -7,7 +7,6 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "io/file_descriptor.h"
 
 namespace kobalt {
 
@@ -32,8 +31,5 @@ enum class NameLookup : std::uint8_t {
 
 /// Converts "HOST:PORT", "[IPV6]:PORT" or "unix:PATH". Thread-safe.
 Result<SocketAddress> resolve_address(const std::string& address, NameLookup lookup);
-
-/// Returns a non-blocking stream socket of the address's family.
-Result<FileDescriptor> create_socket(const SocketAddress& address);
 
 }  // namespace kobalt

@@ -13,6 +13,7 @@
 
 #include "base/host_port.h"
 #include "io/socket_address.h"
+#include "io/socket_factory.h"
 
 namespace kobalt {
 namespace {

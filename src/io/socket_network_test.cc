@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/socket_address.h"
+#include "io/socket_factory.h"
 #include "io/test_support.h"
 
 namespace {

@@ -7,6 +7,8 @@
 #include <memory>
 #include <utility>
 
+#include "io/socket_factory.h"
+
 namespace kobalt {
 namespace {
 

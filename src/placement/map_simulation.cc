@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 #include <vector>
 
 #include "placement/assignment_statistics.h"
@@ -58,11 +59,7 @@ double compute_minimum_moved_fraction(const MapSimulationOptions& options) {
 }
 
 std::size_t find_max_replica_count(std::span<const ServerSet> assignment) {
-  std::size_t max_replica_count = 0;
-  for (const auto& [server_id, replica_count] : count_replicas(assignment)) {
-    max_replica_count = std::max(max_replica_count, replica_count);
-  }
-  return max_replica_count;
+  return std::ranges::max(count_replicas(assignment) | std::views::values);
 }
 
 }  // namespace

@@ -37,7 +37,7 @@ class InboundConnection final : public std::enable_shared_from_this<InboundConne
   bool maintain_keepalive();
 
   /// Called every kLivenessInterval. Returns false if the connection has timed out. It counts calls
-  /// and not time, so that a pause of this process is not blamed on the peer.
+  /// and not time, so that a pause of this process does not time the peer out.
   bool check_liveness();
 
   /// Closes the stream. The connection does not use its server afterwards.

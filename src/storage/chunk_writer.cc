@@ -213,7 +213,7 @@ Result<void> ChunkWriter::check_space(const ChunkView& view, std::span<const Lay
                                       SpacePolicy space_policy, SpacePurpose purpose) const {
   const CapacityPolicy& policy = context_.policy;
   // With no room for new index pages, entries without a page would stay in the overlay.
-  const bool is_overlay_stuck = policy.is_overlay_full() && !flusher_.can_add_pages();
+  const bool is_overlay_unflushable = policy.is_overlay_full() && !flusher_.can_add_pages();
   std::uint64_t added_blocks = 0;
   std::uint64_t freed_blocks = 0;
   std::uint64_t replaced_blocks = 0;
@@ -225,7 +225,7 @@ Result<void> ChunkWriter::check_space(const ChunkView& view, std::span<const Lay
     freed_blocks += change.replaced_data_blocks;
     replaced_blocks += change.replaced_data_blocks + change.replaced_unknown_blocks;
     entries_without_page +=
-        is_overlay_stuck ? count_entries_without_page(layer, change.entries) : 0;
+        is_overlay_unflushable ? count_entries_without_page(layer, change.entries) : 0;
     extends_table |= layer == nullptr;
   }
   // An unknown block may have no space of its own, but replacing it is an overwrite.
@@ -246,7 +246,7 @@ Result<void> ChunkWriter::check_space(const ChunkView& view, std::span<const Lay
   }
   if ((extends_table && !policy.can_extend_table(purpose)) ||
       entries_without_page > replaced_blocks ||
-      (is_overlay_stuck && policy.is_overlay_exhausted())) {
+      (is_overlay_unflushable && policy.is_overlay_exhausted())) {
     return make_table_full_error();
   }
   return {};

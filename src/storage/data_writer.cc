@@ -16,12 +16,12 @@ void DataWriter::write_data(BlockAddress address, const Buffer& data) {
     write_function_(address, is_aligned ? data : Buffer::copy_from(data.get_span()));
     return;
   }
-  const bool has_room = pending_bytes_ + data.size() <= staging_.size();
-  if (!has_room || address != pending_address_ + pending_bytes_ / kBlockBytes) {
+  const bool has_capacity = pending_bytes_ + data.size() <= staging_.size();
+  if (!has_capacity || address != pending_address_ + pending_bytes_ / kBlockBytes) {
     submit_pending_write();
     pending_address_ = address;
   }
-  if (!has_room) {
+  if (!has_capacity) {
     staging_ = Buffer::allocate(kStagingBytes);
   }
   copy_bytes(data.get_span(), staging_.data() + pending_bytes_);

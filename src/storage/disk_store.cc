@@ -33,7 +33,7 @@ class LoggedDiskStore final : public DiskStore {
       }
       state_ = std::make_unique<StoreState>(*superblock);
       recovery_ = std::make_unique<Recovery>(device_, *state_);
-      recovery_->recover_state(start_serving_before(std::move(callback)));
+      recovery_->recover_state(make_open_completion(std::move(callback)));
     });
   }
 
@@ -46,7 +46,7 @@ class LoggedDiskStore final : public DiskStore {
         .label = label,
         .format_id = loop_.generate_random(),
         .geometry = Geometry::compute_for_disk(device_.get_size_bytes(), options_.max_log_bytes)});
-    write_superblock(device_, state_->superblock, start_serving_before(std::move(callback)));
+    write_superblock(device_, state_->superblock, make_open_completion(std::move(callback)));
   }
 
   [[nodiscard]] const DiskLabel& get_label() const override { return label_; }
@@ -157,7 +157,7 @@ class LoggedDiskStore final : public DiskStore {
   }
 
   /// Returns the callback for the step that makes `state_` ready.
-  Callback<void> start_serving_before(Callback<void> callback) {
+  Callback<void> make_open_completion(Callback<void> callback) {
     return [this, callback = std::move(callback)](Result<void> result) mutable {
       if (!result) {
         callback(std::move(result));

@@ -72,12 +72,12 @@ void IndexFlusher::note_added_entries(const ChunkKey& key, LayerId layer_id) {
 
 bool IndexFlusher::start_flushes() {
   if (can_add_pages()) {
-    swept_count_without_room_ = 0;
+    unflushed_chunk_count_ = 0;
   }
   const auto has_work = [this] { return !urgent_chunks_.empty() || is_sweep_useful(); };
   std::uint32_t started_count = 0;
   for (; started_count < kMaxRunningFlushes && running_flush_count_ < kMaxRunningFlushes &&
-         has_work() && scheduler_.has_room_for(kFlushDemand);
+         has_work() && scheduler_.has_capacity(kFlushDemand);
        ++started_count) {
     const ChunkKey key = select_next_chunk();
     if (select_layer(context_.state.chunks.find_chunk(key)) != nullptr) {
@@ -101,7 +101,7 @@ bool IndexFlusher::can_add_pages() const {
 bool IndexFlusher::is_sweep_useful() const {
   const std::size_t chunk_count = context_.state.chunks.get_chunks_with_excess().size();
   return context_.policy.is_overlay_large() && running_flush_count_ < chunk_count &&
-         swept_count_without_room_ < chunk_count;
+         unflushed_chunk_count_ < chunk_count;
 }
 
 ChunkKey IndexFlusher::select_next_chunk() {
@@ -111,7 +111,7 @@ ChunkKey IndexFlusher::select_next_chunk() {
   const absl::btree_set<ChunkKey>& keys = context_.state.chunks.get_chunks_with_excess();
   const auto next_key = keys.upper_bound(last_swept_key_);
   last_swept_key_ = next_key == keys.end() ? *keys.begin() : *next_key;
-  swept_count_without_room_ += can_add_pages() ? 0 : 1;
+  unflushed_chunk_count_ += can_add_pages() ? 0 : 1;
   return last_swept_key_;
 }
 
@@ -174,7 +174,7 @@ void IndexFlusher::flush_chunk(ChunkView& view) {
       context_.page_cache.insert_page(address, packed.page, context_.pipeline.get_open_commit_id());
     });
   }
-  swept_count_without_room_ = 0;
+  unflushed_chunk_count_ = 0;
   context_.update_chunk({view.get_chunk()->attributes, update}, BlockOrigin::kWritten);
 }
 

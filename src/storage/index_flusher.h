@@ -34,8 +34,8 @@ class IndexFlusher {
   OperationScheduler& scheduler_;
   absl::btree_set<ChunkKey> urgent_chunks_;
   ChunkKey last_swept_key_;
-  /// The number of chunks swept in vain since there last was room for new pages.
-  std::uint64_t swept_count_without_room_ = 0;
+  /// The chunks that the sweep has visited without a flush since can_add_pages last held.
+  std::uint64_t unflushed_chunk_count_ = 0;
   std::uint32_t running_flush_count_ = 0;
 };
 

@@ -46,7 +46,7 @@ void OperationScheduler::start_or_enqueue(ChunkOperation&& operation) {
   admission_queue_.push_back(std::move(operation));
 }
 
-bool OperationScheduler::has_room_for(const ResourceDemand& demand) {
+bool OperationScheduler::has_capacity(const ResourceDemand& demand) {
   CommitPipeline& pipeline = context_.pipeline;
   if (context_.policy.is_log_low() ||
       context_.policy.is_commit_full(
@@ -111,7 +111,7 @@ void OperationScheduler::fail_operations() {
 
 bool OperationScheduler::can_admit(const ResourceDemand& demand) {
   return !is_mutation(demand) ||
-         (!(is_overlay_shrinking_ && context_.policy.is_overlay_full()) && has_room_for(demand));
+         (!(is_overlay_shrinking_ && context_.policy.is_overlay_full()) && has_capacity(demand));
 }
 
 void OperationScheduler::start_operation(ChunkOperation&& operation) {

@@ -26,8 +26,8 @@ class OperationScheduler {
   /// Call this when an operation has completed, with the `transfer_blocks` of its demand.
   void finish_transfer(VolumeId volume_id, std::uint64_t transfer_blocks);
 
-  [[nodiscard]] bool has_room_for(const ResourceDemand& demand);
-  /// Bypasses the admission queue. Requires has_room_for(operation.demand).
+  [[nodiscard]] bool has_capacity(const ResourceDemand& demand);
+  /// Bypasses the admission queue. Requires has_capacity(operation.demand).
   void submit_index_flush(ChunkOperation operation);
   /// While this is set, mutations wait if the overlay is full.
   void set_overlay_shrinking(bool is_shrinking) { is_overlay_shrinking_ = is_shrinking; }

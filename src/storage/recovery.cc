@@ -58,7 +58,7 @@ void Recovery::recover_state(Callback<void> callback) {
   });
 }
 
-Callback<void> Recovery::continue_with(void (Recovery::*next_step)()) {
+Callback<void> Recovery::make_continuation(void (Recovery::*next_step)()) {
   return [this, next_step](Result<void> result) {
     if (result) {
       (this->*next_step)();
@@ -76,14 +76,14 @@ void Recovery::replay_unconfirmed_commit(LogCommit commit) {
                              [&](BlockReference block) { written_blocks.push_back(block); });
       });
   if (!result || written_blocks.empty()) {
-    continue_with (&Recovery::load_owner_record)(replay_commit(commit));
+    make_continuation (&Recovery::load_owner_record)(replay_commit(commit));
     return;
   }
   device_.read_verified(written_blocks, [this, commit = std::move(commit)](VerifiedBlocks blocks) {
     if (blocks.read_error) {
       callback_(tl::unexpected(std::move(*blocks.read_error)));
     } else if (blocks.bad_indexes.empty()) {
-      continue_with (&Recovery::load_owner_record)(replay_commit(commit));
+      make_continuation (&Recovery::load_owner_record)(replay_commit(commit));
     } else {
       spdlog::debug("dropping the interrupted commit at commit_id={}", commit.point.commit_id);
       load_owner_record();
@@ -144,7 +144,7 @@ void Recovery::load_owner_record() {
 
 void Recovery::flush_replayed_writes() {
   // After a process crash, the last commit may be only in the device's cache.
-  device_.flush_writes(continue_with(&Recovery::rewrite_superblock));
+  device_.flush_writes(make_continuation(&Recovery::rewrite_superblock));
 }
 
 void Recovery::rewrite_superblock() {

@@ -17,7 +17,7 @@ class Recovery {
 
  private:
   /// Returns a callback that runs `next_step` on success and ends the recovery on an error.
-  Callback<void> continue_with(void (Recovery::*next_step)());
+  Callback<void> make_continuation(void (Recovery::*next_step)());
 
   /// Replays `commit` only if all its data was written; the log write ran concurrently with that.
   void replay_unconfirmed_commit(LogCommit commit);

@@ -29,7 +29,8 @@ bool VolumeLimiter::admit_or_hold(ChunkOperation& operation) {
   }
   Flows& flows = volumes_[volume_id];
   const std::size_t flow_index = get_flow_index(transfer_blocks);
-  if (!is_chunk_held && flows[flow_index].held_operations.empty() && try_start(flows, operation)) {
+  if (!is_chunk_held && flows[flow_index].held_operations.empty() &&
+      try_start_operation(flows, operation)) {
     return true;
   }
   HeldChunk& chunk = held_chunks_.try_emplace(operation.key, HeldChunk{flow_index}).first->second;
@@ -63,7 +64,7 @@ std::optional<ChunkOperation> VolumeLimiter::take_ready_operation() {
     }
     for (Flow& flow : volume->second) {
       if (!flow.held_operations.empty() &&
-          try_start(volume->second, flow.held_operations.front())) {
+          try_start_operation(volume->second, flow.held_operations.front())) {
         ChunkOperation operation = std::move(flow.held_operations.front());
         flow.held_operations.pop_front();
         if (--held_chunks_.at(operation.key).operation_count == 0) {
@@ -89,7 +90,7 @@ std::list<ChunkOperation> VolumeLimiter::take_held_operations() {
   return operations;
 }
 
-bool VolumeLimiter::try_start(Flows& flows, const ChunkOperation& operation) const {
+bool VolumeLimiter::try_start_operation(Flows& flows, const ChunkOperation& operation) const {
   const std::uint64_t transfer_blocks = operation.demand.transfer_blocks;
   std::uint64_t& running_blocks = flows[get_flow_index(transfer_blocks)].running_blocks;
   if (transfer_blocks > 0 && running_blocks >= max_running_blocks_ &&

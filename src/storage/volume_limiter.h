@@ -48,7 +48,7 @@ class VolumeLimiter {
   };
 
   /// Counts the operation as running, if its flow has room.
-  bool try_start(Flows& flows, const ChunkOperation& operation) const;
+  bool try_start_operation(Flows& flows, const ChunkOperation& operation) const;
 
   EventLoop& loop_;
   std::uint64_t max_running_blocks_;
