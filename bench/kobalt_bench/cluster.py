@@ -11,17 +11,12 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from kobalt_bench.control import BenchmarkError, check_process, start_program
+from kobalt_bench.control import BenchmarkError, check_process, start_program, wait_until
+from kobalt_bench.process_usage import read_cpu_seconds
 
 JsonObject = dict[str, Any]
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
-
-
-def read_cpu_seconds(pid: int) -> float:
-    """Returns the user and system time of all threads of a process."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 class Cluster:
@@ -30,10 +25,10 @@ class Cluster:
         self.launcher = launcher
         self.program = bin_directory / "kobalt"
         self.directory = directory
+        self.environment = {"KOBALT_CONFIG": str(directory / "kobalt.toml")}
 
     def start_command(self, *arguments: object) -> subprocess.Popen[str]:
-        environment = {"KOBALT_CONFIG": str(self.directory / "kobalt.toml")}
-        return start_program(*self.launcher, self.program, *arguments, environment=environment)
+        return start_program(*self.launcher, self.program, *arguments, environment=self.environment)
 
     def run_command(self, *arguments: object) -> str:
         return check_process(self.start_command(*arguments))
@@ -41,37 +36,69 @@ class Cluster:
     def run_dev_command(self, command: str, *arguments: object) -> str:
         return self.run_command("dev", command, "--dir", self.directory, *arguments)
 
+    def query_json(self, *arguments: object) -> Any:
+        return json.loads(self.run_command(*arguments, "--json"))
+
+    def create_volume(self, name: str, size: str) -> None:
+        self.run_command("volume", "create", name, "--size", size)
+
     def create_volumes(self, volume_count: int, size: str) -> list[str]:
         names = [f"bench-{index + 1}" for index in range(volume_count)]
         for name in names:
-            self.run_command("volume", "create", name, "--size", size)
+            self.create_volume(name, size)
         return names
 
+    def attach_volume(self, name: str, *options: str) -> str:
+        """Returns the NBD URI."""
+        return self.run_command("volume", "attach", name, *options).strip()
+
     def get_status(self) -> JsonObject:
-        return dict(json.loads(self.run_command("status", "--json")))
+        return dict(self.query_json("status"))
+
+    def is_healthy(self) -> bool:
+        """Unlike wait_until_healthy, it does not make every server contact all of its peers."""
+        return bool(self.get_status()["health"] == "ok")
 
     def list_servers(self) -> dict[int, JsonObject]:
         """Returns the monitors' view of the servers by server id."""
-        servers = json.loads(self.run_command("server", "list", "--json"))
-        return {server["id"]: server for server in servers}
+        return {server["id"]: server for server in self.query_json("server", "list")}
 
     def list_processes(self, role: str) -> list[JsonObject]:
         """Returns the running processes of a role, as `kobalt dev list` describes them."""
         processes = json.loads(self.run_dev_command("list", "--json"))
         return [process for process in processes if process["role"] == role and process["pid"]]
 
+    def find_leader(self) -> JsonObject:
+        address = self.get_status()["leader"]
+        return next(item for item in self.list_processes("monitor") if item["address"] == address)
+
     def get_server_pids(self) -> dict[int, int]:
         """Returns the pids of the running servers by server id."""
         return {process["id"]: process["pid"] for process in self.list_processes("server")}
 
     def get_server_cpu_seconds(self) -> float:
-        return sum(read_cpu_seconds(pid) for pid in self.get_server_pids().values())
+        return read_cpu_seconds(*self.get_server_pids().values())
 
     def signal_server(self, server_id: int, signal_number: signal.Signals) -> None:
         os.kill(self.get_server_pids()[server_id], signal_number)
 
-    def wait_until_healthy(self, timeout: str = "10m") -> None:
-        self.run_command("wait", "--healthy", "--timeout", timeout)
+    def kill_server_and_wait(self, server_id: int) -> None:
+        self.signal_server(server_id, signal.SIGKILL)
+        wait_until(
+            f"the exit of server {server_id}", lambda: server_id not in self.get_server_pids()
+        )
+
+    def wait_until_healthy(self) -> None:
+        self.run_command("wait", "--healthy", "--timeout", "10m")
+
+
+def add_bin_directory_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--bin-directory",
+        type=Path,
+        default=REPOSITORY_DIRECTORY / "build/release/bin",
+        help="where Kobalt's programs are (default: %(default)s)",
+    )
 
 
 def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
@@ -82,12 +109,7 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
         default=Path("/dev/shm"),
         help="where to create the cluster's temporary directory (default: %(default)s)",
     )
-    parser.add_argument(
-        "--bin-directory",
-        type=Path,
-        default=REPOSITORY_DIRECTORY / "build/release/bin",
-        help="where the programs are (default: the release build)",
-    )
+    add_bin_directory_argument(parser)
 
 
 @contextlib.contextmanager

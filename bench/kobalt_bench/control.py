@@ -30,10 +30,10 @@ def check_process(process: subprocess.Popen[str]) -> str:
 
 @contextlib.contextmanager
 def exit_on_error() -> Iterator[None]:
-    """Prints a BenchmarkError without a traceback, and exits with status 1."""
+    """Prints a BenchmarkError or a missing file without a traceback, and exits with status 1."""
     try:
         yield
-    except BenchmarkError as error:
+    except (BenchmarkError, FileNotFoundError) as error:
         sys.exit(f"error: {error}")
 
 

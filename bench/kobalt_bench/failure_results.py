@@ -5,10 +5,9 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from kobalt_bench.cluster import JsonObject
-from kobalt_bench.figure import Figure
+from kobalt_bench.figure import P99_LIMIT_MILLISECONDS, Figure
 from kobalt_bench.testbed import WARMUP_SECONDS, Run
 
-P99_LIMIT_MILLISECONDS = 20
 P99_GOAL_MILLISECONDS = 5
 LATENCY_LIMIT_MILLISECONDS = 100
 

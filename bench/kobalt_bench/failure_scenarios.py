@@ -93,10 +93,8 @@ def measure_pause(testbed: Testbed, workload: str, name: str) -> Result:
 
 def measure_isolation(testbed: Testbed, workload: str, name: str) -> Result:
     faulty_id = testbed.select_faulty_server()
-    with faults.kill_server(testbed.cluster, faulty_id):
-        Run(testbed.cluster, {}).wait_until(
-            lambda _: faulty_id not in testbed.cluster.get_server_pids()
-        )
+    testbed.cluster.kill_server_and_wait(faulty_id)
+    faults.start_server(testbed.cluster, faulty_id)
     testbed.cluster.wait_until_healthy()
     return build_result(name, run_rebuild(testbed, workload, faults.isolate_server, [faulty_id]))
 
@@ -194,21 +192,11 @@ def measure_absence(testbed: Testbed, workload: str, name: str) -> Result:
     return build_result(name, run, figures)
 
 
-def is_settled(sample: Sample) -> bool:
-    retained_counts = (server["retained_copy_count"] for server in sample.servers.values())
-    return sample.is_healthy() and not any(retained_counts)
-
-
 def measure_expansion(testbed: Testbed, workload: str, name: str) -> Result:
     old_ids = range(1, testbed.shape.server_count + 1)
     with testbed.run_load(workload, old_ids) as run:
         testbed.cluster.run_dev_command("add", "--servers", ADDED_SERVER_COUNT)
-        run.wait_until(
-            lambda sample: (
-                is_settled(sample)
-                and all(server["partition_count"] for server in sample.servers.values())
-            )
-        )
+        run.wait_until(Sample.is_balanced)
     first, last = run.samples[0], run.samples[-1]
     wire_bytes = count_repaired_bytes(run, last, "repair_transferred_bytes")
     added_bytes = last.sum_used_bytes() - last.sum_used_bytes(old_ids)

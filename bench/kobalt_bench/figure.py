@@ -2,6 +2,9 @@
 
 import dataclasses
 
+# The limit of the p99 latency in the worst second of a fault.
+P99_LIMIT_MILLISECONDS = 20
+
 
 @dataclasses.dataclass(frozen=True)
 class Figure:

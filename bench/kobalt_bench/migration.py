@@ -54,14 +54,13 @@ class Benchmark:
         self.qemu_numbers = itertools.count()
         self.gateway_name, self.other_gateway_name = "gateway-1", "gateway-2"
         self.results_ms: dict[str, list[float]] = defaultdict(list)
-        cluster.run_command("volume", "create", VOLUME_NAME, "--size", "2T")
+        cluster.create_volume(VOLUME_NAME, "2T")
         self.uri = self.share_volume(self.gateway_name)
         self.qemu = self.start_qemu(self.uri)
         self.qemu.console.wait_for_rounds()
 
     def share_volume(self, gateway_name: str) -> str:
-        arguments = ("volume", "attach", VOLUME_NAME, "--migrate", "--gateway", gateway_name)
-        return self.cluster.run_command(*arguments).strip()
+        return self.cluster.attach_volume(VOLUME_NAME, "--migrate", "--gateway", gateway_name)
 
     def start_qemu(self, uri: str, *arguments: str) -> guest.Qemu:
         command = [

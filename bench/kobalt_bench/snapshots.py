@@ -3,12 +3,11 @@
 import argparse
 import random
 import statistics
-import subprocess
 import time
 from collections.abc import Sequence
 
 from kobalt_bench.cluster import Cluster, JsonObject, add_cluster_arguments, start_cluster
-from kobalt_bench.control import BenchmarkError, exit_on_error, report_progress
+from kobalt_bench.control import exit_on_error, report_progress, run_program
 from kobalt_bench.load import Load
 from kobalt_bench.units import MIB
 
@@ -36,7 +35,7 @@ def refresh_status(cluster: Cluster) -> JsonObject:
 
 
 def create_load(cluster: Cluster, name: str, size: str) -> Load:
-    cluster.run_command("volume", "create", name, "--size", size)
+    cluster.create_volume(name, size)
     return Load(cluster, [name])
 
 
@@ -128,8 +127,7 @@ def measure_transfers(cluster: Cluster) -> list[str]:
         speeds["export"].append(
             IMAGE_MIB / time_command(cluster, "volume", "export", "image", copy)
         )
-        if subprocess.run(["cmp", source, copy], check=False).returncode != 0:
-            raise BenchmarkError("the exported image differs from the imported one")
+        run_program("cmp", source, copy)
         copy.unlink()
         cluster.run_command("volume", "delete", "image")
     return [f"{name}: {format_range(values, 'MiB/s')}" for name, values in speeds.items()]
@@ -139,20 +137,18 @@ def measure_boot_storm(cluster: Cluster) -> list[str]:
     report_progress(f"{CLONE_COUNT} clones reading one template")
     fio = ["fio", "--thread", "--ioengine=nbd", "--bs=128k", "--iodepth=4", "--verify=crc32c"]
     fio += ["--verify_state_save=0", f"--size={TEMPLATE_MIB}m"]
-    cluster.run_command("volume", "create", "template", "--size", f"{TEMPLATE_MIB}M")
-    uri = cluster.run_command("volume", "attach", "template").strip()
-    subprocess.run(
-        [*fio, "--name=fill", "--rw=write", f"--uri={uri}"], check=True, capture_output=True
-    )
+    cluster.create_volume("template", f"{TEMPLATE_MIB}M")
+    uri = cluster.attach_volume("template")
+    run_program(*fio, "--name=fill", "--rw=write", f"--uri={uri}")
     cluster.run_command("snapshot", "create", "template@v1")
     jobs = []
     for index in range(CLONE_COUNT):
         cluster.run_command("volume", "clone", "template@v1", f"vm-{index}")
-        uri = cluster.run_command("volume", "attach", f"vm-{index}").strip()
+        uri = cluster.attach_volume(f"vm-{index}")
         jobs += [f"--name=vm-{index}", "--rw=read", f"--uri={uri}"]
     initial_bytes = refresh_status(cluster)["counters"]["read_bytes"]
     start_time = time.monotonic()
-    subprocess.run([*fio, *jobs], check=True, capture_output=True)
+    run_program(*fio, *jobs)
     seconds = time.monotonic() - start_time
     served_mib = (refresh_status(cluster)["counters"]["read_bytes"] - initial_bytes) / MIB
     return [

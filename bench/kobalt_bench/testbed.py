@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from kobalt_bench.cluster import Cluster, JsonObject, start_cluster
-from kobalt_bench.control import BenchmarkError
+from kobalt_bench.control import BenchmarkError, wait_until
 from kobalt_bench.faults import create_network_namespace, throttle_disk
 from kobalt_bench.load import Load
 
@@ -22,7 +22,6 @@ PEAK_SECONDS = 3
 WARMUP_SECONDS = 2
 CONTROL_SECONDS = 3
 POLL_SECONDS = 0.1
-TIMEOUT_SECONDS = 240
 DISK_LATENCY_MICROSECONDS = 50
 
 
@@ -58,6 +57,12 @@ class Sample:
     def is_healthy(self) -> bool:
         return bool(self.status["health"] == "ok")
 
+    def is_balanced(self) -> bool:
+        return self.is_healthy() and all(
+            server["partition_count"] and not server["retained_copy_count"]
+            for server in self.servers.values()
+        )
+
     def is_healthy_without(self, server_ids: Iterable[int]) -> bool:
         return self.is_healthy() and not any(
             self.servers[server_id]["partition_count"] for server_id in server_ids
@@ -78,12 +83,11 @@ class Run:
         return sample
 
     def wait_until(self, condition: Callable[[Sample], object]) -> Sample:
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        while not condition(sample := self.take_sample()):
-            if time.monotonic() > deadline:
-                raise BenchmarkError(f"timeout after {TIMEOUT_SECONDS} s; status={sample.status}")
-            time.sleep(POLL_SECONDS)
-        return sample
+        try:
+            wait_until("the expected sample", lambda: condition(self.take_sample()), POLL_SECONDS)
+        except BenchmarkError as error:
+            raise BenchmarkError(f"{error}; status={self.cluster.get_status()}") from error
+        return self.samples[-1]
 
 
 class Testbed:
@@ -136,15 +140,7 @@ class Testbed:
 
     def wait_until_balanced(self) -> None:
         """Waits until every server that a fault removed holds its share again."""
-        Run(self.cluster, {}).wait_until(
-            lambda sample: (
-                sample.is_healthy()
-                and all(
-                    server["partition_count"] and not server["retained_copy_count"]
-                    for server in sample.servers.values()
-                )
-            )
-        )
+        Run(self.cluster, {}).wait_until(Sample.is_balanced)
 
 
 @contextlib.contextmanager

@@ -2,19 +2,14 @@
 
 import collections
 import json
-import resource
 from collections.abc import Mapping, Sequence
 
-from kobalt_bench.cluster import JsonObject, read_cpu_seconds
+from kobalt_bench.cluster import JsonObject
 from kobalt_bench.compare.jobs import PREFILL, VOLUME_BYTES, ZIPF_EXPONENT, Job
 from kobalt_bench.compare.system import Measurement, System
 from kobalt_bench.control import BenchmarkError, run_program
-
-
-def read_child_cpu_seconds() -> float:
-    """Returns the CPU time of the child processes that have exited."""
-    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return usage.ru_utime + usage.ru_stime
+from kobalt_bench.process_usage import read_child_cpu_seconds, read_cpu_seconds
+from kobalt_bench.units import MIB
 
 
 class FioSystem(System):
@@ -57,14 +52,14 @@ class FioSystem(System):
         return Measurement(
             io_count=io_count,
             iops=sum(direction["iops"] for direction in directions),
-            mib_per_second=sum(direction["bw_bytes"] for direction in directions) / 2**20,
+            mib_per_second=sum(direction["bw_bytes"] for direction in directions) / MIB,
             mean_us=total_latency_ns / io_count / 1000,
             p99_us=p99_ns / 1000,
             client_cpu_us_per_io=1e6 * cpu_seconds / io_count,
         )
 
     def read_client_cpu_seconds(self) -> float:
-        return read_child_cpu_seconds() + sum(map(read_cpu_seconds, self.gateway_pids))
+        return read_child_cpu_seconds() + read_cpu_seconds(*self.gateway_pids)
 
     def format_sizes(self, job: Job) -> str:
         percentages: collections.Counter[int] = collections.Counter()

@@ -59,7 +59,7 @@ class LibrarySystem(System):
 
 
 def export_volumes(cluster: Cluster, volume_names: list[str]) -> FioSystem:
-    uris = [cluster.run_command("volume", "attach", name).strip() for name in volume_names]
+    uris = [cluster.attach_volume(name) for name in volume_names]
     return FioSystem(
         server_pids=list(cluster.get_server_pids().values()),
         engine_arguments=("--ioengine=nbd",),

@@ -9,18 +9,18 @@ import contextlib
 import dataclasses
 import json
 import signal
-import sys
 import tempfile
 from pathlib import Path
 
-from kobalt_bench.cluster import REPOSITORY_DIRECTORY, JsonObject, read_cpu_seconds
+from kobalt_bench.cluster import JsonObject, add_bin_directory_argument
 from kobalt_bench.compare import report
 from kobalt_bench.compare.ceph import start_ceph
 from kobalt_bench.compare.jobs import JOBS, MEDIA, Job
 from kobalt_bench.compare.kobalt import LibrarySystem, export_volumes, start_kobalt
 from kobalt_bench.compare.system import System
 from kobalt_bench.compare.vitastor import VitastorInstallation, start_vitastor
-from kobalt_bench.control import BenchmarkError, report_progress
+from kobalt_bench.control import exit_on_error, report_progress
+from kobalt_bench.process_usage import read_cpu_seconds
 
 
 def start_system(
@@ -39,9 +39,9 @@ def start_system(
 
 
 def measure_job(system: System, job: Job, duration_seconds: float) -> JsonObject:
-    initial_cpu_seconds = sum(map(read_cpu_seconds, system.server_pids))
+    initial_cpu_seconds = read_cpu_seconds(*system.server_pids)
     measurement = system.run_job(job, duration_seconds)
-    cpu_seconds = sum(map(read_cpu_seconds, system.server_pids)) - initial_cpu_seconds
+    cpu_seconds = read_cpu_seconds(*system.server_pids) - initial_cpu_seconds
     server_cpu_us_per_io = 1e6 * cpu_seconds / measurement.io_count
     return {
         **dataclasses.asdict(measurement),
@@ -85,12 +85,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--tmpfs-directory", type=Path, default=Path("/dev/shm"), help="on tmpfs")
     add_option("--disk-directory", type=Path, default=Path("/var/tmp"), help="on the disk")
     add_option("--output-directory", type=Path, help="receives the JSON and the plots")
-    add_option(
-        "--bin-directory",
-        type=Path,
-        default=REPOSITORY_DIRECTORY / "build/release/bin",
-        help="where Kobalt's programs are",
-    )
+    add_bin_directory_argument(parser)
     add_option(
         "--vitastor",
         nargs=2,
@@ -121,9 +116,7 @@ def main() -> None:
     options = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     for medium in options.media:
-        try:
+        with exit_on_error():
             runs = measure_medium(options, medium)
-        except (BenchmarkError, FileNotFoundError) as error:
-            sys.exit(f"error: {error}")
         if runs:
             report_medium(medium, runs, options.output_directory)

@@ -5,27 +5,25 @@ Needs root, and 2.3 MiB per client at the default number of partitions.
 
 import argparse
 import contextlib
-import json
 import os
 import re
 import signal
-import subprocess
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from kobalt_bench.cluster import Cluster, add_cluster_arguments, read_cpu_seconds, start_cluster
-from kobalt_bench.control import BenchmarkError, report_progress, wait_until
+from kobalt_bench.cluster import Cluster, add_cluster_arguments, start_cluster
+from kobalt_bench.control import BenchmarkError, report_progress, run_program, wait_until
 from kobalt_bench.faults import (
     FIRST_GROUP_ID,
     create_network_namespace,
     filter_packets,
     start_server,
 )
+from kobalt_bench.process_usage import read_cpu_seconds, read_resident_bytes
 from kobalt_bench.scale.driver import Driver, run_on_all, start_driver
-from kobalt_bench.scale.figures import Report
 from kobalt_bench.scale.history import count_wrong_reads, read_history
-from kobalt_bench.scale.probes import find_leader, is_healthy, read_resident_bytes
+from kobalt_bench.scale.report import Report
 from kobalt_bench.units import GIB, KIB, MIB
 
 PROCESS_COUNT = 40
@@ -100,7 +98,7 @@ def measure_catalog(fleet: Fleet, volume_count: int, report: Report) -> None:
 
 def measure_attaches(fleet: Fleet, volume_count: int, report: Report) -> None:
     cluster = fleet.cluster
-    leader = find_leader(cluster)
+    leader = cluster.find_leader()
     start_time = time.monotonic()
     # The leader dies with the first half committed but not yet answered, and the rest arriving.
     fleet.start_attaching(range(PROCESS_COUNT // 2))
@@ -115,7 +113,7 @@ def measure_attaches(fleet: Fleet, volume_count: int, report: Report) -> None:
     expected = {(f"volume-{index}", "", 0) for index in range(len(generations), volume_count)} | {
         (f"volume-{index}", f"client-{index}", value) for index, value in enumerate(generations)
     }
-    volumes = json.loads(cluster.run_command("volume", "list", "--json"))
+    volumes = cluster.query_json("volume", "list")
     actual = {(volume["name"], volume["holder"] or "", volume["generation"]) for volume in volumes}
     report.add_figure("  lost or wrong catalog entries", len(expected ^ actual), maximum=0)
     cluster.run_dev_command("start", leader["name"])
@@ -123,13 +121,12 @@ def measure_attaches(fleet: Fleet, volume_count: int, report: Report) -> None:
 
 def count_socket_bytes(cluster: Cluster, address: str) -> int:
     """Returns the traffic so far of the open connections to `address`, in both directions."""
-    command = [*cluster.launcher, "ss", "--tcp", "--info", "--numeric", "src", address]
-    output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    output = run_program(*cluster.launcher, "ss", "--tcp", "--info", "--numeric", "src", address)
     return sum(map(int, re.findall(r"bytes_(?:sent|received):(\d+)", output)))
 
 
 def measure_monitor_traffic(fleet: Fleet, full_rate: int, report: Report) -> None:
-    leader = find_leader(fleet.cluster)
+    leader = fleet.cluster.find_leader()
     for rate in (full_rate // 100, full_rate // 10, full_rate):
         with fleet.run_load(rate):
             start_time = time.monotonic()
@@ -174,11 +171,11 @@ def depose_server(fleet: Fleet, report: Report) -> tuple[float, float]:
         refusal_count = fleet.count_stale_replies(list(addresses.values()), "stale_epoch_count")
         end_time = time.monotonic()
         run_on_all(fleet.stale_drivers, "set_map_withheld", is_withheld=False)
-        wait_until("the rebuild", lambda: is_healthy(cluster))
+        wait_until("the rebuild", cluster.is_healthy)
     report.add_figure("Stale writes that the deposed server accepted", write_count, minimum=1)
     report.add_figure("Stale requests that the others refused", refusal_count, minimum=1)
     wait_until("its return", lambda: cluster.list_servers()[DEPOSED_SERVER_ID]["partition_count"])
-    wait_until("the rebalance", lambda: is_healthy(cluster))
+    wait_until("the rebalance", cluster.is_healthy)
     return start_time, end_time
 
 
@@ -208,7 +205,7 @@ def measure_stale_clients(fleet: Fleet, rate: int, report: Report) -> None:
     run_on_all(fleet.drivers, "access_all_blocks", is_write=False)
     run_on_all(fleet.drivers, "detach_clients")
     check_histories(fleet, stale_interval, report)
-    scrub = json.loads(fleet.cluster.run_command("scrub", "--wait", "--json"))
+    scrub = fleet.cluster.query_json("scrub", "--wait")
     report.add_figure("Blocks that differ between replicas", scrub["mismatched_blocks"], maximum=0)
 
 
@@ -233,8 +230,7 @@ def run_benchmark(options: argparse.Namespace, report: Report) -> None:
     with contextlib.ExitStack() as stack:
         launcher = stack.enter_context(create_network_namespace())
         cluster = stack.enter_context(start_cluster(options, arguments, launcher))
-        cluster.signal_server(DEPOSED_SERVER_ID, signal.SIGKILL)
-        wait_until("the exit", lambda: DEPOSED_SERVER_ID not in cluster.get_server_pids())
+        cluster.kill_server_and_wait(DEPOSED_SERVER_ID)
         start_server(cluster, DEPOSED_SERVER_ID)
         drivers = [
             stack.enter_context(

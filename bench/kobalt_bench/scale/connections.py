@@ -2,16 +2,14 @@
 
 import argparse
 import contextlib
-import json
-import signal
 import time
 
-from kobalt_bench.cluster import add_cluster_arguments, read_cpu_seconds, start_cluster
-from kobalt_bench.control import run_program, wait_until
+from kobalt_bench.cluster import add_cluster_arguments, start_cluster
+from kobalt_bench.control import run_program
 from kobalt_bench.faults import create_network_namespace
+from kobalt_bench.process_usage import count_descriptors, read_cpu_seconds, read_resident_bytes
 from kobalt_bench.scale.driver import run_on_all, start_driver
-from kobalt_bench.scale.figures import Report
-from kobalt_bench.scale.probes import count_descriptors, read_resident_bytes
+from kobalt_bench.scale.report import Report
 from kobalt_bench.units import GIB, KIB
 
 CLUSTER_ARGUMENTS = ("--servers", 3, "--disks", 1, "--sparse", "--gateways", 0)
@@ -37,7 +35,7 @@ def run_benchmark(options: argparse.Namespace, report: Report) -> None:
         drivers[0].run_command("create_volumes", volume_count=1, size_bytes=GIB)
         drivers[0].run_command("attach_volume", volume_index=0)
         drivers[0].run_command("write_chunks", first_chunk_index=0, chunk_count=1)
-        volume = json.loads(cluster.run_command("volume", "info", "volume-0", "--json"))
+        volume = cluster.query_json("volume", "info", "volume-0")
         target = {
             "address": cluster.list_servers()[SERVER_ID]["address"],
             "server_id": SERVER_ID,
@@ -75,8 +73,7 @@ def run_benchmark(options: argparse.Namespace, report: Report) -> None:
         create_channels(options.connections // PROCESS_COUNT)
         measure_storm("Closing and reconnecting all at once")
         measure_memory("Memory per connection afterwards")
-        cluster.signal_server(SERVER_ID, signal.SIGKILL)
-        wait_until("the exit", lambda: SERVER_ID not in cluster.get_server_pids())
+        cluster.kill_server_and_wait(SERVER_ID)
         restart = cluster.start_command("dev", "start", "--dir", cluster.directory)
         measure_storm("Restarting the server under the storm")
         restart.communicate()

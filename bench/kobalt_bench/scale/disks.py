@@ -12,9 +12,9 @@ import time
 
 from kobalt_bench.cluster import Cluster, add_cluster_arguments, start_cluster
 from kobalt_bench.control import report_progress, wait_until
+from kobalt_bench.process_usage import read_resident_bytes
 from kobalt_bench.scale.driver import run_on_all, start_driver
-from kobalt_bench.scale.figures import Report
-from kobalt_bench.scale.probes import is_healthy, read_resident_bytes
+from kobalt_bench.scale.report import Report
 from kobalt_bench.units import CHUNK_BYTES, MIB, TIB
 
 CLUSTER_ARGUMENTS = (
@@ -69,12 +69,11 @@ def measure_memory(cluster: Cluster, chunk_count: int, report: Report) -> None:
 def measure_recovery(cluster: Cluster, report: Report) -> None:
     incarnation = cluster.list_servers()[SERVER_ID]["incarnation"]
     start_time = time.monotonic()
-    cluster.signal_server(SERVER_ID, signal.SIGKILL)
-    wait_until("the exit", lambda: SERVER_ID not in cluster.get_server_pids())
+    cluster.kill_server_and_wait(SERVER_ID)
     cluster.run_dev_command("start")
     assert cluster.list_servers()[SERVER_ID]["incarnation"] > incarnation
     report.add_figure("Crash until serving", time.monotonic() - start_time, "s", maximum=30)
-    wait_until("the recovery", lambda: is_healthy(cluster))
+    wait_until("the recovery", cluster.is_healthy)
     report.add_figure("  until it counts in every quorum", time.monotonic() - start_time, "s")
     size_bytes = read_resident_bytes(cluster.get_server_pids()[SERVER_ID])
     report.add_figure("  memory afterwards", size_bytes / MIB, "MiB")

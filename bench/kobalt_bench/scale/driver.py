@@ -44,7 +44,7 @@ def start_driver(cluster: Cluster, group_id: int | None = None) -> Iterator[Driv
     """Finally kills the process, which is a crash of the clients that are still attached."""
     with subprocess.Popen(
         [*cluster.launcher, cluster.program.parents[1] / "bench/scale-driver"],
-        env={**os.environ, "KOBALT_CONFIG": str(cluster.directory / "kobalt.toml")},
+        env={**os.environ, **cluster.environment},
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,

@@ -11,11 +11,10 @@ import json
 import time
 from pathlib import Path
 
-from kobalt_bench.cluster import REPOSITORY_DIRECTORY, Cluster, JsonObject
+from kobalt_bench.cluster import Cluster, JsonObject, add_bin_directory_argument
 from kobalt_bench.control import BenchmarkError, check_process, wait_until
 from kobalt_bench.load import Load
-from kobalt_bench.scale.figures import Report
-from kobalt_bench.scale.probes import is_healthy
+from kobalt_bench.scale.report import Report
 
 VOLUME_COUNT = 2
 PEAK_DEPTHS = (32, 128, 512, 2048, 8192)
@@ -28,9 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--directory", type=Path, required=True, help="a writable directory with kobalt.toml"
     )
-    parser.add_argument(
-        "--bin-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/release/bin"
-    )
+    add_bin_directory_argument(parser)
     parser.add_argument("--index", type=int, required=True, help="of this machine")
     parser.add_argument(
         "--start-time", type=float, required=True, help="a Unix time after the end of the prefill"
@@ -65,7 +62,7 @@ def observe_rebuild(cluster: Cluster, server_id: int) -> JsonObject:
         "the power cut", lambda: not cluster.list_servers()[server_id]["is_up"], POLL_SECONDS
     )
     cut_time = time.time() - cluster.list_servers()[server_id]["silent_milliseconds"] / 1000
-    wait_until("the rebuild", lambda: is_healthy(cluster), POLL_SECONDS)
+    wait_until("the rebuild", cluster.is_healthy, POLL_SECONDS)
     return {"cut_unix_time": cut_time, "healthy_unix_time": time.time()}
 
 
@@ -82,7 +79,7 @@ def run_benchmark(options: argparse.Namespace, report: Report) -> None:
     cluster = Cluster(options.bin_directory, options.directory)
     names = [f"machine-{options.index}-{index}" for index in range(VOLUME_COUNT)]
     for name in names:
-        cluster.run_command("volume", "create", name, "--size", options.volume_size)
+        cluster.create_volume(name, options.volume_size)
     load = Load(cluster, names)
     run_load(load, "--prefill", "--duration", "0s")
     report.series["peak_iops"] = {}

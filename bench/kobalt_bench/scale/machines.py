@@ -10,7 +10,8 @@ from pathlib import Path
 
 from kobalt_bench.cluster import JsonObject
 from kobalt_bench.control import BenchmarkError
-from kobalt_bench.scale.figures import Report
+from kobalt_bench.figure import P99_LIMIT_MILLISECONDS
+from kobalt_bench.scale.report import Report
 
 # Sample counts by the upper bound of their bucket, in microseconds.
 Histogram = collections.Counter[float]
@@ -64,7 +65,9 @@ def summarize_loss(losses: Sequence[JsonObject], report: Report) -> JsonObject:
     rebuild_seconds = observer["healthy_unix_time"] - observer["cut_unix_time"]
     report.add_figure("  load", sum(loss["iops"] for loss in losses), "IOPS")
     report.add_figure("  worst second's p99 before the cut", before, "ms")
-    report.add_figure("  worst second's p99 from the cut on", after, "ms", maximum=20)
+    report.add_figure(
+        "  worst second's p99 from the cut on", after, "ms", maximum=P99_LIMIT_MILLISECONDS
+    )
     report.add_figure("  p99 of the affected partitions", compute_p99_ms(affected), "ms")
     report.add_figure("  longest I/O", longest_us / 1000, "ms")
     report.add_figure("  cut until full redundancy", rebuild_seconds, "s")

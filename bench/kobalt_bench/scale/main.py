@@ -6,9 +6,9 @@ import json
 import sys
 from pathlib import Path
 
-from kobalt_bench.control import BenchmarkError
+from kobalt_bench.control import exit_on_error
 from kobalt_bench.scale import clients, connections, disks, machine_client, machines, plot, servers
-from kobalt_bench.scale.figures import Report, print_figures
+from kobalt_bench.scale.report import Report, print_figures
 
 BENCHMARKS = {
     "servers": servers,
@@ -38,9 +38,8 @@ def main() -> None:
     options = parse_arguments()
     report = Report()
     try:
-        BENCHMARKS[options.benchmark].run_benchmark(options, report)
-    except BenchmarkError as error:
-        sys.exit(f"error: {error}")
+        with exit_on_error():
+            BENCHMARKS[options.benchmark].run_benchmark(options, report)
     finally:
         if report.figures:
             print_figures(report.figures)

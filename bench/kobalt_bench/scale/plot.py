@@ -6,9 +6,8 @@ from pathlib import Path
 from typing import Any
 
 from kobalt_bench.cluster import JsonObject
-from kobalt_bench.scale.figures import Report
-
-P99_LIMIT_MILLISECONDS = 20
+from kobalt_bench.figure import P99_LIMIT_MILLISECONDS
+from kobalt_bench.scale.report import Report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -12,17 +12,12 @@ from collections.abc import Callable, Sequence
 from datetime import datetime
 from pathlib import Path
 
-from kobalt_bench.cluster import (
-    Cluster,
-    JsonObject,
-    add_cluster_arguments,
-    read_cpu_seconds,
-    start_cluster,
-)
+from kobalt_bench.cluster import Cluster, JsonObject, add_cluster_arguments, start_cluster
 from kobalt_bench.control import report_progress, wait_until
+from kobalt_bench.figure import P99_LIMIT_MILLISECONDS
 from kobalt_bench.load import Load
-from kobalt_bench.scale.figures import Report
-from kobalt_bench.scale.probes import is_healthy, read_private_bytes, read_resident_bytes
+from kobalt_bench.process_usage import read_cpu_seconds, read_private_bytes, read_resident_bytes
+from kobalt_bench.scale.report import Report
 from kobalt_bench.units import KIB, MIB
 
 RACK_SERVER_COUNT = 20
@@ -46,9 +41,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def measure_idle_cores(cluster: Cluster, seconds: int, report: Report) -> None:
     roles = ("server", "monitor", "etcd")
     pids = {role: [process["pid"] for process in cluster.list_processes(role)] for role in roles}
-    initial = {role: sum(map(read_cpu_seconds, pids[role])) for role in roles}
+    initial = {role: read_cpu_seconds(*pids[role]) for role in roles}
     time.sleep(seconds)
-    cores = {r: (sum(map(read_cpu_seconds, pids[r])) - initial[r]) / seconds for r in roles}
+    cores = {role: (read_cpu_seconds(*pids[role]) - initial[role]) / seconds for role in roles}
     report.add_figure("Idle CPU", sum(cores.values()), "cores", maximum=2)
     for role in roles:
         report.add_figure(f"  {role}", cores[role], "cores")
@@ -60,12 +55,12 @@ def lose_servers(cluster: Cluster, server_ids: Sequence[int]) -> None:
         os.kill(pids[server_id], signal.SIGKILL)
     live_count = len(pids) - len(server_ids)
     wait_until("the loss", lambda: cluster.get_status()["up_server_count"] == live_count)
-    wait_until("the rebuild", lambda: is_healthy(cluster))
+    wait_until("the rebuild", cluster.is_healthy)
 
 
 def add_servers(cluster: Cluster) -> None:
     cluster.run_dev_command("add", "--servers", RACK_SERVER_COUNT)
-    wait_until("the rebalance", lambda: is_healthy(cluster))
+    wait_until("the rebalance", cluster.is_healthy)
 
 
 def measure_membership_changes(load: Load, rate: int, report: Report) -> None:
@@ -95,7 +90,9 @@ def measure_membership_changes(load: Load, rate: int, report: Report) -> None:
     for name, (start, end) in report.series["phases"].items():
         seconds = result["all"]["timeline"][int(start) : math.ceil(end) + 1]
         p99_ms = max(second["p99_us"] for second in seconds) / 1000
-        report.add_figure(f"{name}: worst second's p99", p99_ms, "ms", maximum=20)
+        report.add_figure(
+            f"{name}: worst second's p99", p99_ms, "ms", maximum=P99_LIMIT_MILLISECONDS
+        )
         report.add_figure("  longest I/O", max(second["max_us"] for second in seconds) / 1000, "ms")
         report.add_figure("  duration", end - start, "s")
     affected_ms = result["watched"]["p99_us"] / 1000

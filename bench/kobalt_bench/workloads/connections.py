@@ -35,8 +35,7 @@ def measure_connections(options: argparse.Namespace) -> dict[str, float]:
     arguments = ("--servers", SERVER_COUNT, "--disks", 1, "--disk-size", "2G")
     with start_cluster(options, arguments) as cluster:
         with concurrent.futures.ThreadPoolExecutor() as executor:
-            commands = [("volume", "create", name, "--size", "1M") for name in names]
-            list(executor.map(lambda command: cluster.run_command(*command), commands))
+            list(executor.map(lambda name: cluster.create_volume(name, "1M"), names))
         load = Load(cluster, names)
         load.prefill_volumes()
         # Attaching and connecting cost CPU time too, which a run without load measures.

@@ -1,19 +1,20 @@
-"""Observations of a development cluster's processes."""
+"""The CPU time, memory and descriptors that processes use."""
 
 import os
+import resource
 from pathlib import Path
 
-from kobalt_bench.cluster import Cluster, JsonObject
+
+def read_cpu_seconds(*pids: int) -> float:
+    """Returns the user and system time of all threads of the processes."""
+    rows = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
+    return sum(int(fields[11]) + int(fields[12]) for fields in rows) / os.sysconf("SC_CLK_TCK")
 
 
-def is_healthy(cluster: Cluster) -> bool:
-    """Unlike `kobalt wait --healthy`, it does not make every server contact all of its peers."""
-    return bool(cluster.get_status()["health"] == "ok")
-
-
-def find_leader(cluster: Cluster) -> JsonObject:
-    address = cluster.get_status()["leader"]
-    return next(item for item in cluster.list_processes("monitor") if item["address"] == address)
+def read_child_cpu_seconds() -> float:
+    """Returns the CPU time of the child processes that have exited."""
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
 
 
 def read_resident_bytes(pid: int) -> int:

@@ -1,4 +1,4 @@
-"""Measured values beside their limits."""
+"""The result of one scale benchmark, and its table."""
 
 import dataclasses
 from collections.abc import Sequence
