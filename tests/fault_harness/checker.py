@@ -32,6 +32,7 @@ from .record import (
     Request,
     ServerPause,
     Snapshot,
+    encode_runs,
     read_delays,
     read_events,
 )
@@ -213,7 +214,7 @@ def convert_snapshot_to_read(
             report.add_check(Promise.SNAPSHOTS, is_earlier, f"{snapshot} has a later write", write)
             if write.attachment >= snapshot.attachment:
                 start_ns = max(start_ns, min(write.start_ns, snapshot.end_ns))
-    runs = [(content, len(list(run))) for content, run in itertools.groupby(image)]
+    runs = encode_runs(image)
     return Request(
         snapshot.name, NO_ATTACHMENT, "", 0, Command.READ, 0, len(image), start_ns, end_ns, "", runs
     )

@@ -40,7 +40,7 @@ class Daemon:
         # The exit status of each process that ended by itself or failed to stop cleanly.
         self.unexpected_exits: list[int] = []
 
-    def start(self) -> None:
+    def start_process(self) -> None:
         self.detect_exit()
         if self._process is None:
             with self._log_path.open("ab") as log:
@@ -52,14 +52,14 @@ class Daemon:
         if self._process:
             self._process.send_signal(number)
 
-    def kill(self) -> None:
+    def kill_process(self) -> None:
         self.detect_exit()
         if self._process:
             self._process.kill()
             self._process.wait()
             self._process = None
 
-    def terminate(self) -> None:
+    def terminate_process(self) -> None:
         self.detect_exit()
         if self._process:
             self._process.terminate()
@@ -101,7 +101,7 @@ class Cluster:
         ]
         self.command_line = CommandLine(self.command_prefix, record)
 
-    def start(self) -> None:
+    def start_cluster(self) -> None:
         (self.directory / "logs").mkdir()
         members = [self._add_daemon("etcd", index + 1) for index in range(CONTROL_PLANE_SIZE)]
         for member in members:
@@ -116,20 +116,20 @@ class Cluster:
             gateway.arguments += [f"--name={gateway.name}", "--threads=2"]
         self._write_config()
         for daemon in self.daemons:
-            daemon.start()
+            daemon.start_process()
         for _ in range(INITIAL_SERVER_COUNT):
             self.add_server()
         self.wait_until_healthy()
 
-    def stop(self) -> None:
+    def stop_cluster(self) -> None:
         """Stops every daemon in the documented order, and records their exit statuses."""
         for role in reversed(ROLES):
             for daemon in self.get_daemons(role):
                 # An etcd member without a quorum delays its exit, and is not under test.
                 if role == "etcd":
-                    daemon.kill()
+                    daemon.kill_process()
                 else:
-                    daemon.terminate()
+                    daemon.terminate_process()
         self.record_exits()
         self.network.delete_namespaces()
 
@@ -167,11 +167,11 @@ class Cluster:
             erase_disk(disk)
             server.disks.append(disk)
             server.arguments.append(f"--disk={disk}")
-        server.start()
+        server.start_process()
         return server
 
     def destroy_server(self, server: Daemon) -> None:
-        server.kill()
+        server.kill_process()
         self.record_exits()
         self.daemons.remove(server)
         shutil.rmtree(self.directory / server.name)
@@ -198,7 +198,7 @@ class Cluster:
         self.command_line.run_command("wait --healthy --timeout 60s")
         while self._removed_servers:
             server = self._removed_servers.pop()
-            server.kill()
+            server.kill_process()
             # A removed server exits with an error that says so.
             server.unexpected_exits = [status for status in server.unexpected_exits if status != 1]
             self.destroy_server(server)

@@ -42,7 +42,7 @@ def start_daemons(cluster: Cluster, daemons: Sequence[Daemon]) -> None:
     note_fault(cluster, "start", daemons)
     for daemon in daemons:
         if daemon in cluster.daemons:
-            daemon.start()
+            daemon.start_process()
 
 
 def kill_daemons(cluster: Cluster, daemons: Sequence[Daemon]) -> Iterator[None]:
@@ -51,7 +51,7 @@ def kill_daemons(cluster: Cluster, daemons: Sequence[Daemon]) -> Iterator[None]:
     for daemon in daemons:
         daemon.send_signal(signal.SIGSTOP)
     for daemon in daemons:
-        daemon.kill()
+        daemon.kill_process()
     yield
     start_daemons(cluster, daemons)
 
@@ -94,28 +94,28 @@ def cut_links(
     cluster.record.write_event(LinkCut(start_ns, time.monotonic_ns()))
 
 
-def kill_some(cluster: Cluster, generator: random.Random) -> Iterator[None]:
+def kill_random_daemons(cluster: Cluster, generator: random.Random) -> Iterator[None]:
     return kill_daemons(cluster, choose_daemons(cluster, generator))
 
 
-def kill_all(cluster: Cluster, generator: random.Random) -> Iterator[None]:
+def kill_whole_roles(cluster: Cluster, generator: random.Random) -> Iterator[None]:
     roles = generator.choice([ROLES, ("server",), ("server", "monitor", "etcd")])
     return kill_daemons(cluster, cluster.get_daemons(*roles))
 
 
-def terminate_one(cluster: Cluster, generator: random.Random) -> Iterator[None]:
+def terminate_random_daemon(cluster: Cluster, generator: random.Random) -> Iterator[None]:
     daemon = generator.choice(cluster.get_daemons("monitor", "server", "gateway"))
     note_fault(cluster, "terminate", [daemon])
-    daemon.terminate()
+    daemon.terminate_process()
     yield
     start_daemons(cluster, [daemon])
 
 
-def pause_some(cluster: Cluster, generator: random.Random) -> Iterator[None]:
+def pause_random_daemons(cluster: Cluster, generator: random.Random) -> Iterator[None]:
     return pause_daemons(cluster, choose_daemons(cluster, generator))
 
 
-def isolate_some(cluster: Cluster, generator: random.Random) -> Iterator[None]:
+def isolate_random_daemons(cluster: Cluster, generator: random.Random) -> Iterator[None]:
     """Cuts daemons off from all others or from one role, possibly one way or only partly."""
     roles = generator.choice([ROLES, ROLES, ("monitor",), ("server",), ("gateway", "etcd")])
     return cut_links(
@@ -134,7 +134,7 @@ def isolate_gateway_with_servers(cluster: Cluster, generator: random.Random) -> 
     return cut_links(cluster, side, cluster.daemons)
 
 
-def split_randomly(cluster: Cluster, generator: random.Random) -> Iterator[None]:
+def split_network(cluster: Cluster, generator: random.Random) -> Iterator[None]:
     side = generator.sample(cluster.daemons, len(cluster.daemons) // 2)
     return cut_links(cluster, side, cluster.daemons)
 
@@ -148,7 +148,7 @@ def flap_link(cluster: Cluster, generator: random.Random) -> Iterator[None]:
     yield
 
 
-def drain_temporarily(cluster: Cluster, generator: random.Random) -> Iterator[None]:
+def drain_server_temporarily(cluster: Cluster, generator: random.Random) -> Iterator[None]:
     server_id = choose_server(cluster, generator).number
     cluster.defer_command(f"server drain {server_id}")
     yield
@@ -241,14 +241,14 @@ def exchange_server(cluster: Cluster, generator: random.Random) -> Iterator[None
 
 # The values are relative frequencies.
 TRANSIENT_FAULTS: dict[Fault, int] = {
-    kill_some: 8,
-    kill_all: 1,
-    terminate_one: 2,
-    pause_some: 6,
-    isolate_some: 6,
+    kill_random_daemons: 8,
+    kill_whole_roles: 1,
+    terminate_random_daemon: 2,
+    pause_random_daemons: 6,
+    isolate_random_daemons: 6,
     isolate_gateway_with_servers: 3,
-    split_randomly: 1,
+    split_network: 1,
     flap_link: 1,
 }
-MEMBERSHIP_FAULTS: list[Fault] = [drain_temporarily, exchange_server]
+MEMBERSHIP_FAULTS: list[Fault] = [drain_server_temporarily, exchange_server]
 DAMAGING_FAULTS: list[Fault] = [erase_disks, restore_old_disks, corrupt_disks, replace_server]

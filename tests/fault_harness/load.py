@@ -101,7 +101,7 @@ class Session:
             content=[(written, sector_count)] if command in WRITE_COMMANDS else [],
         )
 
-        def complete(error: Any) -> int:
+        def handle_completion(error: Any) -> int:
             self._complete_request(key, error.value, buffer, descriptors)
             return 1
 
@@ -111,16 +111,18 @@ class Session:
         handle = next(self._rotation)
         match command:
             case Command.READ:
-                handle.aio_pread(buffer, offset, complete)
+                handle.aio_pread(buffer, offset, handle_completion)
             case Command.WRITE:
                 payload = bytearray(encode_payload(written, first_sector, sector_count))
-                handle.aio_pwrite(payload, offset, complete)
+                handle.aio_pwrite(payload, offset, handle_completion)
             case Command.BLOCK_STATUS:
-                handle.aio_block_status(size, offset, add_descriptors, complete)
+                handle.aio_block_status(size, offset, add_descriptors, handle_completion)
             case Command.TRIM:
-                handle.aio_trim(size, offset, complete)
+                handle.aio_trim(size, offset, handle_completion)
             case Command.WRITE_ZEROES:
-                handle.aio_zero(size, offset, complete, secrets.choice([0, nbd.CMD_FLAG_NO_HOLE]))
+                handle.aio_zero(
+                    size, offset, handle_completion, secrets.choice([0, nbd.CMD_FLAG_NO_HOLE])
+                )
 
     def count_pending_writes(self, extent: Extent) -> int:
         """Counts those that start in the same block as `extent`."""
@@ -143,7 +145,7 @@ class Session:
         for descriptor in set(writable) - set(readable):
             handles[descriptor].aio_notify_write()
 
-    def close(self) -> list[Request]:
+    def close_connections(self) -> list[Request]:
         """Closes the connections abruptly. Records and returns the requests without a reply."""
         for handle in self._handles:
             # The callbacks of pending requests refer to the handle, so it is not collected yet.
@@ -243,7 +245,7 @@ class Load:
             with contextlib.suppress(nbd.Error):
                 self._run_session(session)
             self._is_stalled = True
-            for request in session.close():
+            for request in session.close_connections():
                 operation = Operation(Command(request.command), request.get_extent())
                 self._workload.handle_interruption(operation)
 

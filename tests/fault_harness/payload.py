@@ -1,11 +1,9 @@
 """Sector contents that identify their write and their address, and are otherwise pseudorandom."""
 
-import itertools
-
 import numpy as np
 from numpy.typing import NDArray
 
-from .record import GARBAGE, SECTOR_BYTES, ZEROS
+from .record import GARBAGE, SECTOR_BYTES, ZEROS, encode_runs
 
 Words = NDArray[np.uint64]
 
@@ -32,4 +30,4 @@ def decode_payload(data: bytes | bytearray, first_sector: int) -> list[tuple[int
     is_valid = (words == generate_words(words[:, 0], first_sector)).all(axis=1)
     contents = np.where(is_valid, words[:, 0].astype(np.int64), GARBAGE)
     contents[~words.any(axis=1)] = ZEROS
-    return [(content, len(list(run))) for content, run in itertools.groupby(contents.tolist())]
+    return encode_runs(contents.tolist())

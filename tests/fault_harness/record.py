@@ -3,10 +3,11 @@
 Times are CLOCK_MONOTONIC nanoseconds, so all events of one file come from one machine.
 """
 
+import itertools
 import json
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
 from enum import StrEnum
 from pathlib import Path
@@ -51,6 +52,11 @@ class Command(StrEnum):
 
 
 WRITE_COMMANDS = frozenset({Command.WRITE, Command.TRIM, Command.WRITE_ZEROES})
+
+
+def encode_runs(sectors: Iterable[int]) -> list[tuple[int, int]]:
+    """Returns the (content, sector count) of each run of equal sectors."""
+    return [(content, len(list(run))) for content, run in itertools.groupby(sectors)]
 
 
 class Extent(NamedTuple):

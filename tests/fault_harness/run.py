@@ -65,7 +65,7 @@ def run_round(cluster: Cluster, generator: random.Random, major_fault: faults.Fa
     cluster.record_exits()
     # A crash has failed the run by now; a restart lets the other checks continue.
     for daemon in cluster.daemons:
-        daemon.start()
+        daemon.start_process()
     cluster.record.write_event(Observation(Promise.CONVERGENCE, True, "the cluster is healthy"))
 
 
@@ -86,7 +86,7 @@ def inject_faults(cluster: Cluster, generator: random.Random, seconds: float) ->
 
 
 def run_cluster(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    cluster.start()
+    cluster.start_cluster()
     gateways = [gateway.name for gateway in cluster.get_daemons("gateway")]
     with run_drivers(arguments, cluster.command_prefix, gateways):
         inject_faults(cluster, random.Random(arguments.seed), arguments.seconds)
@@ -111,7 +111,7 @@ def main() -> int:
         with record_progress(record, "the cluster recovers from every fault"):
             run_cluster(cluster, arguments)
     finally:
-        cluster.stop()
+        cluster.stop_cluster()
     return 0 if check_records(sorted(arguments.directory.glob("*.jsonl"))) else 1
 
 

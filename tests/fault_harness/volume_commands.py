@@ -71,11 +71,11 @@ class VolumeCommands:
         self._command_line.run_command(f"volume export {name} {path} {options}", path.exists)
 
     def import_image(self, path: Path, volume: str) -> None:
-        def clean_up() -> bool:
+        def delete_partial_volume() -> bool:
             self.delete_volume(volume)
             return False
 
-        self._command_line.run_command(f"volume import {path} {volume}", clean_up)
+        self._command_line.run_command(f"volume import {path} {volume}", delete_partial_volume)
 
     def import_changes(self, path: Path, snapshot: str) -> None:
         """`snapshot` is the one that the import creates."""

@@ -67,17 +67,17 @@ class VolumeDriver:
         """Runs random actions until `stop_event` is set, and then reads everything."""
         weights: dict[Callable[[], None], int] = {
             self._fail_over: 4,
-            self._reconnect: 3,
-            self._reattach: 2,
-            self._migrate: 3,
+            self._reconnect_load: 3,
+            self._reattach_volume: 2,
+            self._migrate_volume: 3,
             self._write_from_two_gateways: 2,
             self._create_snapshot: 3,
             self._read_random_snapshot: 1,
             self._restore_backup: 1,
-            self._roll_back: 1,
+            self._roll_back_volume: 1,
             self._switch_to_clone: 1,
-            self._flatten: 1,
-            self._resize: 1,
+            self._flatten_volume: 1,
+            self._resize_volume: 1,
             self._apply_limit: 1,
             self._check_refusals: 1,
         }
@@ -137,7 +137,7 @@ class VolumeDriver:
         self._attach_volume(self._choose_gateway(*old_loads), "--force")
         self._record.write_event(Fence(self._history, attachment, start_ns, self._attach_time_ns))
         if self._random.random() < 0.4:
-            self._random.choice([self._create_snapshot, self._roll_back])()
+            self._random.choice([self._create_snapshot, self._roll_back_volume])()
         self._keep_load_running()
         for load in old_loads:
             load.stop_requests()
@@ -145,10 +145,10 @@ class VolumeDriver:
                 f"volume detach {self._volume} --gateway {load.target.gateway}"
             )
 
-    def _reconnect(self) -> None:
+    def _reconnect_load(self) -> None:
         self._load.request_reconnect()
 
-    def _reattach(self) -> None:
+    def _reattach_volume(self) -> None:
         """Detaches with requests in flight, and attaches on any gateway."""
         self._commands.detach_volume(self._volume, self._load.target.gateway)
         self._load.stop_requests()
@@ -164,7 +164,7 @@ class VolumeDriver:
         self._keep_load_running()
         load.stop_requests()
 
-    def _migrate(self) -> None:
+    def _migrate_volume(self) -> None:
         """Completes or cancels a migration in which one side writes at a time, as QEMU does."""
         sharer = self._share_volume()
         self._read_from_sharer(sharer)
@@ -180,7 +180,9 @@ class VolumeDriver:
         """A fault may then fence either gateway, so a forced attach ends the migration."""
         sharer_load = self._start_load(self._share_volume(), self._workload)
         self._keep_load_running()
-        self._random.choice([self._reconnect, self._create_snapshot, self._keep_load_running])()
+        self._random.choice(
+            [self._reconnect_load, self._create_snapshot, self._keep_load_running]
+        )()
         self._fail_over(sharer_load)
 
     def _apply_limit(self) -> None:
@@ -191,7 +193,7 @@ class VolumeDriver:
         command = f"volume limit {self._volume} --iops {{}} --bandwidth {{}}"
         self._command_line.run_until_confirmed(command.format(iops, bandwidth_bytes))
         self._record_limit(iops, bandwidth_bytes)
-        self._random.choice([self._fail_over, self._reattach, self._migrate])()
+        self._random.choice([self._fail_over, self._reattach_volume, self._migrate_volume])()
         self._record_limit(iops, bandwidth_bytes)
         self._command_line.run_command(command.format(0, 0))
 
@@ -201,7 +203,7 @@ class VolumeDriver:
         end_ns = time.monotonic_ns()
         self._record.write_event(Limit(self._history, iops, bandwidth_bytes, start_ns, end_ns))
 
-    def _resize(self) -> None:
+    def _resize_volume(self) -> None:
         """Grows the volume under load, and then extends the load to the new size."""
         growth = self._random.randint(1, MAX_GROWTH_BLOCK_COUNT) * SECTORS_PER_BLOCK
         self._set_size(self._sector_count + growth)
@@ -289,7 +291,7 @@ class VolumeDriver:
         self._record.write_event(Origin(self._history, snapshot.name))
         self._attach_volume(self._load.target.gateway)
 
-    def _roll_back(self) -> None:
+    def _roll_back_volume(self) -> None:
         if self._snapshots:
             snapshot = self._random.choice(self._snapshots)
             self._read_and_detach()
@@ -307,7 +309,7 @@ class VolumeDriver:
             self._set_size(snapshot.sector_count)
             self._start_history(snapshot)
 
-    def _flatten(self) -> None:
+    def _flatten_volume(self) -> None:
         """Flattens the clone under load, and deletes everything that it depended on."""
         if not self._origins:
             return
