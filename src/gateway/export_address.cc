@@ -24,10 +24,15 @@ std::string escape_uri_component(std::string_view text) {
 
 }  // namespace
 
+std::string get_export_file_path(std::string_view gateway_directory, std::string_view volume_name,
+                                 std::string_view extension) {
+  return fmt::format("{}/{:016x}{}", gateway_directory,
+                     XXH64(volume_name.data(), volume_name.size(), 0), extension);
+}
+
 std::string get_export_socket_path(std::string_view gateway_directory,
                                    std::string_view volume_name) {
-  return fmt::format("{}/{:016x}.sock", gateway_directory,
-                     XXH64(volume_name.data(), volume_name.size(), 0));
+  return get_export_file_path(gateway_directory, volume_name, ".sock");
 }
 
 std::string get_export_uri(std::string_view gateway_directory, std::string_view volume_name,

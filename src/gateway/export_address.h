@@ -5,7 +5,10 @@
 
 namespace kobalt {
 
-/// Returns the path of a volume's NBD socket. Its length does not depend on `volume_name`.
+/// The length of the path does not depend on `volume_name`. `extension` starts with a period.
+std::string get_export_file_path(std::string_view gateway_directory, std::string_view volume_name,
+                                 std::string_view extension);
+
 std::string get_export_socket_path(std::string_view gateway_directory,
                                    std::string_view volume_name);
 

@@ -10,16 +10,10 @@ namespace {
 
 constexpr std::string_view kExtension = ".snapshot";
 
-std::filesystem::path get_entry_path(const std::string& gateway_directory,
-                                     const std::string& name) {
-  return std::filesystem::path(get_export_socket_path(gateway_directory, name))
-      .replace_extension(kExtension);
-}
-
 }  // namespace
 
 Result<void> register_snapshot(const std::string& gateway_directory, const std::string& name) {
-  const std::filesystem::path path = get_entry_path(gateway_directory, name);
+  const std::filesystem::path path = get_export_file_path(gateway_directory, name, kExtension);
   std::error_code error;
   // A symbolic link gets its content atomically.
   std::filesystem::create_symlink(name, path, error);
@@ -31,12 +25,13 @@ Result<void> register_snapshot(const std::string& gateway_directory, const std::
 
 void unregister_snapshot(const std::string& gateway_directory, const std::string& name) {
   std::error_code error;
-  std::filesystem::remove(get_entry_path(gateway_directory, name), error);
+  std::filesystem::remove(get_export_file_path(gateway_directory, name, kExtension), error);
 }
 
 bool is_snapshot_registered(const std::string& gateway_directory, const std::string& name) {
   std::error_code error;
-  return std::filesystem::is_symlink(get_entry_path(gateway_directory, name), error);
+  return std::filesystem::is_symlink(get_export_file_path(gateway_directory, name, kExtension),
+                                     error);
 }
 
 std::vector<std::string> list_registered_snapshots(const std::string& gateway_directory) {

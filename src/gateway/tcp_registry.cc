@@ -8,17 +8,13 @@
 namespace kobalt {
 namespace {
 
-std::filesystem::path get_address_path(const std::string& gateway_directory,
-                                       const std::string& name) {
-  return std::filesystem::path(get_export_socket_path(gateway_directory, name))
-      .replace_extension(".tcp");
-}
+constexpr std::string_view kExtension = ".tcp";
 
 }  // namespace
 
 Result<void> save_tcp_address(const std::string& gateway_directory, const std::string& name,
                               const std::string& tcp_address) {
-  const std::filesystem::path path = get_address_path(gateway_directory, name);
+  const std::filesystem::path path = get_export_file_path(gateway_directory, name, kExtension);
   std::error_code error;
   std::filesystem::remove(path, error);
   if (!error && !tcp_address.empty()) {
@@ -32,7 +28,8 @@ Result<void> save_tcp_address(const std::string& gateway_directory, const std::s
 
 std::string load_tcp_address(const std::string& gateway_directory, const std::string& name) {
   std::error_code error;
-  return std::filesystem::read_symlink(get_address_path(gateway_directory, name), error);
+  return std::filesystem::read_symlink(get_export_file_path(gateway_directory, name, kExtension),
+                                       error);
 }
 
 }  // namespace kobalt

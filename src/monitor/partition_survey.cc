@@ -81,7 +81,7 @@ void ProgressEstimator::record_sample(std::uint32_t busy_count, Duration time) {
   } else if (time - window_time_ >= kRateWindow) {
     const auto compute_rate = [&](std::uint32_t start_count, Duration start_time) {
       return (static_cast<double>(start_count) - busy_count) /
-             std::chrono::duration<double>(time - start_time).count();
+             convert_to_seconds(time - start_time);
     };
     if (time - peak_time_ <= kMaxBurstDuration && window_count_ < peak_count_ / 2 &&
         kBurstRateFactor * compute_rate(window_count_, window_time_) <
