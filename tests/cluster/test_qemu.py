@@ -12,10 +12,10 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from dev_cluster import MIB, REPOSITORY_DIRECTORY, SECTOR_BYTES, wait_until
+from dev_cluster import GIB, MIB, REPOSITORY_DIRECTORY, SECTOR_BYTES, wait_until
 from kobalt_bench import guest
 
-VOLUME_BYTES = 32 * MIB
+VOLUME_BYTES = 20 * GIB
 
 
 def get_examples(heading, language):
@@ -141,7 +141,7 @@ def test_guest_survives_gateway_restarts_and_sees_a_resize(hosts):
     for command in parse_commands(get_examples(heading, "json")[0].replace("SOCKET", socket_path)):
         qemu.run_command(*command)
     qemu.console.wait_for_rounds()
-    assert qemu.console.list_rounds()[-1] == 64 * MIB // SECTOR_BYTES
+    assert qemu.console.list_rounds()[-1] == 40 * GIB // SECTOR_BYTES
 
 
 def test_libvirt_guest_pauses_for_a_gateway_restart_and_resumes(hosts, tmp_path):
