@@ -130,8 +130,7 @@ void add_run_options(CLI::App& parser, LoadOptions& load) {
   add_duration_option(parser, "--stall-timeout", load.stall_timeout,
                       "Fail if no request of a thread completes for this long");
   parser.add_flag("--prefill", load.should_prefill, "Write the working set first");
-  parser.add_flag("--overwrite", load.should_overwrite,
-                  "Prefill even a volume that holds other data");
+  parser.add_flag("--overwrite", load.should_overwrite, "Use even a volume that holds other data");
   parser.add_flag("--verify-all", load.should_verify_all, "Read the working set at the end");
   parser.add_option("--state-directory", load.state_directory,
                     "Keep the expected contents here, to verify them in later runs");

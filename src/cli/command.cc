@@ -53,7 +53,8 @@ CommandGroup::CommandGroup(CLI::App& parser, std::shared_ptr<GlobalOptions> opti
   // CLI11's own check for a required subcommand would hide the name of a misspelled one.
   parser_.callback([&parser] {
     if (parser.get_subcommands().empty()) {
-      fmt::print(stderr, "{}", parser.help());
+      const CLI::App* parent = parser.get_parent();
+      fmt::print(stderr, "{}", parser.help(parent != nullptr ? parent->get_name() : ""));
       throw CLI::RequiredError("A command");
     }
   });

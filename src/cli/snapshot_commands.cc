@@ -82,7 +82,7 @@ Result<void> flatten_volume(Session& session, const GlobalOptions& global,
                                                      &proto::VolumeInfo::is_flattening);
       })
       .map(make_outcome_printer(global, options.name,
-                                fmt::format("Volume {} has no origin.", options.name)));
+                                fmt::format("Volume {} is independent.", options.name)));
 }
 
 template <typename Function>

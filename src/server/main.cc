@@ -58,7 +58,7 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
   app.add_option("--log-level", arguments.log_level, "trace, debug, info, warn or error")
       ->capture_default_str();
   app.footer(
-      "Example:\n  kobalt-server --id 3 --address 192.0.2.3:7300 --host storage-3 "
+      "Example:\n  kobalt-server --id 3 --address 192.0.2.3:7401 --host storage-3 "
       "--disk /dev/nvme1n1");
 }
 

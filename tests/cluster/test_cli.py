@@ -39,6 +39,7 @@ def test_every_command_has_an_example_of_itself():
     [
         ((), "Usage:"),
         (("volume",), "attach"),
+        (("snapshot",), "Usage: kobalt snapshot"),
         (("volume", "craete"), "craete"),
         (("volume", "create", "disk"), "--size"),
         (("volume", "create", "disk", "--size", "20X"), "20X"),
