@@ -11,12 +11,26 @@ struct AcceptLossOptions {
   bool is_confirmed = false;
 };
 
-Result<void> accept_loss(Session& session, const GlobalOptions& global,
-                         const AcceptLossOptions& options) {
+/// Sends a dry run, and confirms its result if the operator has agreed.
+Result<proto::AcceptLossReply> send_loss_requests(Session& session,
+                                                  const AcceptLossOptions& options) {
   proto::AcceptLossRequest request;
   request.mutable_partition_ids()->Add(options.partition_ids.begin(), options.partition_ids.end());
-  request.set_is_dry_run(!options.is_confirmed);
-  const Result<proto::AcceptLossReply> reply = session.call_monitor(kAcceptLoss, request);
+  request.set_is_dry_run(true);
+  Result<proto::AcceptLossReply> dry_run = session.call_monitor(kAcceptLoss, request);
+  if (!dry_run || dry_run->partition_ids().empty() || !options.is_confirmed) {
+    return dry_run;
+  }
+  request.set_is_dry_run(false);
+  request.set_outage_token(dry_run->outage_token());
+  *request.mutable_partition_ids() = dry_run->partition_ids();
+  return session.call_monitor(kAcceptLoss, request);
+}
+
+Result<void> accept_loss(Session& session, const GlobalOptions& global,
+                         const AcceptLossOptions& options) {
+  const Result<proto::AcceptLossReply> reply =
+      retry_on_conflict([&] { return send_loss_requests(session, options); });
   if (!reply) {
     return forward_error(reply);
   }

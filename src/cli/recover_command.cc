@@ -23,15 +23,17 @@ Result<void> recover_cluster(Session& session, const GlobalOptions& global,
     });
   };
   Result<void> result = poll_condition("the servers' copies", options.timeout, try_recovery);
-  if (!result && outcome.can_accept_loss()) {
+  if (!result && outcome.has_outage_token()) {
     if (!options.accepts_loss) {
       return make_error(result.error().code,
                         "{}. Nothing was changed. If no other server can be started, repeat the "
                         "command with --confirm-data-loss",
                         result.error().message);
     }
-    request.set_accepts_loss(true);
-    result = poll_condition("the recovery", options.timeout, try_recovery);
+    result = poll_condition("the recovery", options.timeout, [&](Duration timeout) {
+      request.set_outage_token(outcome.outage_token());
+      return try_recovery(timeout);
+    });
   }
   return result.map([&] {
     print_outcome(

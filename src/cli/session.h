@@ -91,6 +91,18 @@ CommandAction make_session_action(Function function, std::shared_ptr<Options>...
   };
 }
 
+/// Calls `function`, which returns a Result, again while it fails with kConflict, up to 8 times.
+template <typename Function>
+auto retry_on_conflict(Function function) {
+  constexpr int kMaxRetryCount = 8;
+  auto result = function();
+  for (int count = 0;
+       count < kMaxRetryCount && !result && result.error().code == ErrorCode::kConflict; ++count) {
+    result = function();
+  }
+  return result;
+}
+
 /// Returns whether `error` means that the peer was not reached, so that a repetition may succeed.
 bool is_transient_error(const Error& error);
 

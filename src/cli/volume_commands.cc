@@ -114,16 +114,26 @@ Error append_export_uri(Session& session, const VolumeOptions& options, Error er
   return error;
 }
 
-Result<void> attach_volume(Session& session, const GlobalOptions& global,
-                           const VolumeOptions& options) {
+Result<proto::ExportInfo> request_export(Session& session, const VolumeOptions& options) {
   proto::AttachExportRequest request;
   request.set_tcp_address(options.tcp_address);
   if (options.is_forced) {
+    // Read here, because a paused or cut-off gateway may proceed after this command has ended.
+    const Result<proto::StateSequence> known = session.call_monitor(kGetSequence, {});
+    if (!known) {
+      return forward_error(known);
+    }
+    request.set_known_sequence(known->sequence());
     request.set_mode(proto::ATTACH_FORCE);
   } else if (options.is_migrating) {
     request.set_mode(proto::ATTACH_TURN);
   }
-  return call_gateway(session, options, kAttachExport, request)
+  return call_gateway(session, options, kAttachExport, request);
+}
+
+Result<void> attach_volume(Session& session, const GlobalOptions& global,
+                           const VolumeOptions& options) {
+  return retry_on_conflict([&] { return request_export(session, options); })
       .map_error([&](Error error) { return append_export_uri(session, options, std::move(error)); })
       .map([&](const proto::ExportInfo& info) {
         if (options.is_migrating && !is_snapshot_name(options.name)) {

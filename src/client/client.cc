@@ -64,6 +64,7 @@ void Client::attach_changes(const std::string& name, const std::string& since_sn
 ClientStatistics Client::collect_statistics() const { return context_->meter.collect_statistics(); }
 
 void Client::attach_shareable_volume(const std::string& name, proto::AttachMode mode,
+                                     std::optional<std::uint64_t> known_sequence,
                                      VolumeCallback callback) {
   MonitorChannel& monitors = attacher_->get_monitors();
   if (mode == proto::ATTACH_TURN) {
@@ -77,6 +78,9 @@ void Client::attach_shareable_volume(const std::string& name, proto::AttachMode 
   } else {
     proto::AttachVolumeRequest request = make_attach_request(name, mode);
     request.set_is_shareable(true);
+    if (known_sequence) {
+      request.set_known_sequence(*known_sequence);
+    }
     attacher_->attach_volume(std::move(request), [this, callback = std::move(callback)](
                                                      Result<Attached> attached) mutable {
       callback(attached.map([&](Attached& value) {

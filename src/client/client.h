@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -44,8 +45,10 @@ class Client {
 
   /// Like attach_volume, but the result is a SharedVolume, which can migrate. ATTACH_TURN makes
   /// this client the second one of a migration. With that mode and with ATTACH_RESUME the call
-  /// completes at once, and operations wait for the attachment.
+  /// completes at once, and operations wait for the attachment. With the other modes,
+  /// `known_sequence` is the StateSequence of a command that began in another process.
   void attach_shareable_volume(const std::string& name, proto::AttachMode mode,
+                               std::optional<std::uint64_t> known_sequence,
                                Callback<std::unique_ptr<Volume>> callback);
 
   [[nodiscard]] ClientStatistics collect_statistics() const;

@@ -244,6 +244,9 @@ class FakeMonitor {
       : process(scheduler, network, "monitor"),
         rpc_({process.loop, *process.network, kFakeClusterId}) {
     KOBALT_CHECK(rpc_.listen("monitor"));
+    rpc_.register_method(kGetSequence, [](const proto::Empty&, Responder responder) {
+      responder.send_reply(proto::StateSequence());
+    });
     rpc_.register_method(kAttachVolume, [this](const auto& request, Responder responder) {
       proto::AttachVolumeReply reply;
       volume.set_generation(volume.generation() + 1);

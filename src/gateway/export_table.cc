@@ -20,6 +20,7 @@ ExportTable::ExportTable(const RpcContext& context, ClientOptions client_options
       client_(context, std::move(client_options)) {}
 
 void ExportTable::attach_export(const std::string& name, proto::AttachMode mode,
+                                std::optional<std::uint64_t> known_sequence,
                                 Callback<void> callback) {
   // A repeated request must not close the connections of a running guest.
   if (const auto found = exports_.find(name);
@@ -34,7 +35,7 @@ void ExportTable::attach_export(const std::string& name, proto::AttachMode mode,
     return;
   }
   client_.attach_shareable_volume(
-      name, mode,
+      name, mode, known_sequence,
       [this, name, callback = std::move(callback)](Result<std::unique_ptr<Volume>> volume) mutable {
         callback(volume ? serve_volume(name, std::move(*volume)) : forward_error(volume));
       });

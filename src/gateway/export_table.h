@@ -20,8 +20,9 @@ class ExportTable {
               std::string gateway_directory);
 
   /// Attaches the volume and serves it, in place of any earlier attachment in this table. A failed
-  /// attach leaves that attachment serving. See Client::attach_shareable_volume for `mode`.
-  void attach_export(const std::string& name, proto::AttachMode mode, Callback<void> callback);
+  /// attach leaves that attachment serving. See Client::attach_shareable_volume for the arguments.
+  void attach_export(const std::string& name, proto::AttachMode mode,
+                     std::optional<std::uint64_t> known_sequence, Callback<void> callback);
 
   /// Binds `tcp_address` for the volume, so that an attach can fail before it has any effect.
   /// Returns null if the address is empty or the export listens there already.

@@ -14,17 +14,20 @@ namespace {
 // The monitors may list this gateway as the holder of a volume that it does not export, if the
 // reply to an attach was lost. These two operations resume such a volume, so that it is not stuck.
 
-void attach_or_resume_export(ExportTable& exports, const std::string& name, proto::AttachMode mode,
+void attach_or_resume_export(ExportTable& exports, const proto::AttachExportRequest& request,
                              Callback<void> callback) {
+  const std::string& name = request.volume_name();
   exports.attach_export(
-      name, mode, [&exports, name, callback = std::move(callback)](Result<void> result) mutable {
+      name, request.mode(),
+      request.has_known_sequence() ? std::optional(request.known_sequence()) : std::nullopt,
+      [&exports, name, callback = std::move(callback)](Result<void> result) mutable {
         if (result || result.error().code != ErrorCode::kFailedPrecondition ||
             exports.has_export(name)) {
           callback(std::move(result));
           return;
         }
         exports.attach_export(
-            name, proto::ATTACH_RESUME,
+            name, proto::ATTACH_RESUME, std::nullopt,
             [refusal = std::move(result), callback = std::move(callback)](
                 Result<void> resumed) mutable { callback(resumed ? resumed : refusal); });
       });
@@ -37,7 +40,7 @@ void resume_and_detach_export(ExportTable& exports, const std::string& name,
     return;
   }
   exports.attach_export(
-      name, proto::ATTACH_RESUME,
+      name, proto::ATTACH_RESUME, std::nullopt,
       [&exports, name, callback = std::move(callback)](Result<void> result) mutable {
         if (result) {
           exports.detach_export(name, std::move(callback));
@@ -56,7 +59,7 @@ void attach_requested_export(ExportTable& exports, const proto::AttachExportRequ
     callback(forward_error(listener));
     return;
   }
-  attach_or_resume_export(exports, request.volume_name(), request.mode(),
+  attach_or_resume_export(exports, request,
                           [&exports, request, listener = std::move(*listener),
                            callback = std::move(callback)](const Result<void>& result) mutable {
                             const Result<void> outcome = result.and_then([&] {
@@ -181,7 +184,7 @@ void Gateway::resume_export(const std::string& name, Callback<void> callback) {
           completion({});
         } else {
           exports.attach_export(
-              name, proto::ATTACH_RESUME,
+              name, proto::ATTACH_RESUME, std::nullopt,
               [&exports, name, completion = std::move(completion)](Result<void> result) mutable {
                 completion(result.map([&] { exports.restore_tcp_listener(name); }));
               });

@@ -21,6 +21,11 @@ Result<void> validate_attach(const proto::VolumeRecord& volume,
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' has used its last generation",
                       volume.name());
   }
+  if (has_recent_token(volume, request.request_token())) {
+    return make_error(ErrorCode::kFenced,
+                      "volume '{}' was attached, but a later attach has issued generation={}",
+                      volume.name(), volume.generation());
+  }
   if (request.mode() == proto::ATTACH_TURN) {
     return validate_turn(volume, request);
   }
@@ -63,6 +68,10 @@ void issue_generation(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecor
   volume.set_was_clean(volume.is_clean());
   volume.set_is_clean(volume.is_clean() && is_mutated("r6_keep_clean_mark"));
   volume.set_attach_token(request.request_token());
+  // The turns of a migration can follow each other fast enough to starve other commands.
+  if (volume.sharer().empty()) {
+    record_command(draft, volume, request.request_token());
+  }
 }
 
 /// Returns null unless `generation` is the volume's latest and has not been detached.
@@ -90,7 +99,10 @@ Result<proto::AttachVolumeReply> attach_volume(ChangeDraft& draft, LeaseTable& l
   proto::VolumeRecord& volume = *found;
   proto::AttachVolumeReply reply;
   if (!is_repetition(volume.attach_token(), request.request_token())) {
-    if (const Result<void> validity = validate_attach(volume, request); !validity) {
+    const Result<void> validity = validate_attach(volume, request).and_then([&] {
+      return check_not_superseded(volume, request.known_sequence());
+    });
+    if (!validity) {
       return forward_error(validity);
     }
     if (must_defer(volume, leases, request, now)) {
@@ -127,6 +139,7 @@ void detach_volume(ChangeDraft& draft, LeaseTable& leases,
   }
   if (!request.keeps_holder()) {
     remove_holder(volume);
+    record_command(draft, volume, 0);
   }
   draft.put_volume(volume);
 }

@@ -80,6 +80,7 @@ Result<proto::VolumeInfo> create_volume(ChangeDraft& draft,
   volume.set_is_clean(true);
   *volume.mutable_layers() = encode_layer_set(LayerSet(0));
   volume.set_create_token(request.request_token());
+  record_command(draft, volume, 0);
   draft.put_volume(volume);
   return describe_volume(volume);
 }
@@ -92,7 +93,8 @@ Result<proto::VolumeInfo> get_volume(const ChangeDraft& draft,
 Result<proto::VolumeInfo> change_settings(ChangeDraft& draft,
                                           const proto::ChangeSettingsRequest& request) {
   return update_volume(
-      draft, request.name(), request.request_token(), [&](proto::VolumeRecord& volume) {
+      draft, request.name(), request.request_token(), request.known_sequence(),
+      [&](proto::VolumeRecord& volume) {
         return change_size(volume,
                            request.has_size_bytes() ? request.size_bytes() : volume.size_bytes())
             .and_then([&] { return change_limits(*volume.mutable_limits(), request); });
@@ -125,8 +127,11 @@ Result<proto::Empty> delete_volume(ChangeDraft& draft, LeaseTable& leases,
     return {};
   }
   Result<proto::VolumeRecord> volume = load_volume(draft, request.name());
-  if (const Result<void> detached = volume.and_then(check_detached); !detached) {
-    return forward_error(detached);
+  const Result<void> validity = volume.and_then(check_detached).and_then([&] {
+    return check_not_superseded(*volume, request.known_sequence());
+  });
+  if (!validity) {
+    return forward_error(validity);
   }
   if (!volume->snapshots().empty()) {
     return make_error(ErrorCode::kFailedPrecondition,

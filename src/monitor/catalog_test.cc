@@ -37,6 +37,7 @@ class CatalogTest : public MonitorFixture {
     proto::DeleteVolumeRequest request;
     request.set_name("data");
     request.set_request_token(token);
+    request.set_known_sequence(draft.get_next_sequence());
     return delete_volume(draft, leases, request);
   }
 
@@ -50,6 +51,7 @@ class CatalogTest : public MonitorFixture {
     request.set_name("data");
     request.set_holder(holder);
     request.set_mode(mode);
+    request.set_known_sequence(state.get_sequence());
     request.set_request_token(token);
     return commit_edit(
         [&](ChangeDraft& draft) { return attach_volume(draft, leases, request, now); });

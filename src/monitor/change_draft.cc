@@ -114,6 +114,9 @@ proto::StateChange ChangeDraft::build_change() && {
     KOBALT_CHECK(validate_delta(state_.get_map(), delta_).has_value());
     change_.set_map_delta(encode_delta(delta_));
   }
+  if (change_.ByteSizeLong() > 0) {
+    change_.set_sequence(get_next_sequence());
+  }
   return std::move(change_);
 }
 
@@ -126,6 +129,17 @@ void ChangeDraft::retain_copies(PartitionId partition_id, const PartitionRow& ro
       add_retained_copy(change_, {server_id, partition_id}, delta_.epoch);
     }
   }
+}
+
+Result<void> check_not_superseded(const std::string& subject, std::uint64_t command_sequence,
+                                  std::uint64_t known_sequence) {
+  if (command_sequence > known_sequence) {
+    return make_error(
+        ErrorCode::kConflict,
+        "another command changed {} at sequence={}, after known_sequence={}; try again", subject,
+        command_sequence, known_sequence);
+  }
+  return {};
 }
 
 }  // namespace kobalt

@@ -18,6 +18,8 @@ class ChangeDraft {
   [[nodiscard]] const ClusterState& get_state() const { return state_; }
   /// Returns the epoch that this draft commits if it edits the map.
   [[nodiscard]] Epoch get_next_epoch() const { return delta_.epoch; }
+  /// Returns the sequence that this draft commits if it has an edit.
+  [[nodiscard]] std::uint64_t get_next_sequence() const { return state_.get_sequence() + 1; }
 
   /// Both return null for a volume that does not exist or was deleted.
   [[nodiscard]] const proto::VolumeRecord* find_volume(VolumeId volume_id) const;
@@ -65,5 +67,9 @@ class ChangeDraft {
   /// Lacks `rows_` until build_change.
   MapDelta delta_;
 };
+
+/// Fails with kConflict if a command has changed `subject` after the sender read `known_sequence`.
+Result<void> check_not_superseded(const std::string& subject, std::uint64_t command_sequence,
+                                  std::uint64_t known_sequence);
 
 }  // namespace kobalt

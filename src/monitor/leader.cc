@@ -40,6 +40,7 @@ Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, 
                 [this] { handle_commit(); }),
       restart_handler_(std::move(restart_handler)),
       last_round_(log.get_term() << 32),
+      first_outage_token_(loop_.generate_random()),
       tick_timer_(loop_) {
   handle_tick();
 }
@@ -192,7 +193,7 @@ void Leader::recover_state(const proto::RecoverClusterRequest& request,
                            Callback<proto::RecoverClusterReply> callback) {
   proto::RecoverClusterReply reply;
   if (!state_.get_stale_reason().empty()) {
-    reply = recovery_.check_request(request);
+    reply = recovery_.check_request(request, get_outage_token());
   } else if (!tracker_.has_heard_majority() || state_.get_map().servers.empty() ||
              !pending_stale_reason_.empty()) {
     reply.set_refusal_reason(

@@ -38,6 +38,11 @@ class Leader {
   UpdateDistributor& get_distributor() { return distributor_; }
   MapSender& get_map_sender() { return map_sender_; }
 
+  /// See AcceptLossReply.
+  [[nodiscard]] std::uint64_t get_outage_token() const {
+    return first_outage_token_ + tracker_.get_outage_revision();
+  }
+
   Result<proto::HeartbeatReply> handle_heartbeat(proto::HeartbeatRequest request);
 
   /// Returns whether a server holds more than the committed state. Either this leader was deposed,
@@ -86,6 +91,8 @@ class Leader {
   bool has_uncommitted_drop_ = false;
   std::string pending_stale_reason_;
   std::uint64_t last_round_;
+  /// Random, because terms recur after etcd is erased.
+  std::uint64_t first_outage_token_;
   /// Readings of the tracker's running time.
   Duration position_time_{};
   Duration survey_time_{};

@@ -66,10 +66,17 @@ std::vector<PartitionId> list_partitions(const ClusterMap& map,
 
 }  // namespace
 
-Result<proto::AcceptLossReply> accept_loss(ChangeDraft& draft, const ServerTracker& tracker,
+Result<proto::AcceptLossReply> accept_loss(ChangeDraft& draft, ServerTracker& tracker,
+                                           std::uint64_t outage_token,
                                            const proto::AcceptLossRequest& request) {
+  if (!request.is_dry_run() && request.outage_token() != outage_token) {
+    return make_error(ErrorCode::kConflict,
+                      "the servers' states or the leader changed during the command; see `kobalt "
+                      "status` and try again");
+  }
   const ClusterMap& map = draft.get_state().get_map();
   proto::AcceptLossReply reply;
+  reply.set_outage_token(outage_token);
   std::vector<std::pair<PartitionId, ServerSet>> edits;
   for (const PartitionId partition_id : list_partitions(map, request)) {
     if (partition_id >= map.rows.size()) {
@@ -100,6 +107,7 @@ Result<proto::AcceptLossReply> accept_loss(ChangeDraft& draft, const ServerTrack
   }
   if (!request.is_dry_run()) {
     spdlog::warn("an operator accepts the loss of copies of {} partitions", edits.size());
+    tracker.record_accepted_loss();
     for (const auto& [partition_id, survivors] : edits) {
       draft.put_row(partition_id, {.replicas = survivors});
     }

@@ -7,7 +7,8 @@ namespace kobalt {
 
 /// Shrinks each selected row to its surviving replicas, which are then a quorum by themselves. A
 /// rebuild restores three replicas afterwards. On failure the draft is unchanged.
-Result<proto::AcceptLossReply> accept_loss(ChangeDraft& draft, const ServerTracker& tracker,
+Result<proto::AcceptLossReply> accept_loss(ChangeDraft& draft, ServerTracker& tracker,
+                                           std::uint64_t outage_token,
                                            const proto::AcceptLossRequest& request);
 
 }  // namespace kobalt

@@ -38,6 +38,22 @@ Result<void> validate_failure_extent(const ClusterMap& map, const ServerIdSet& d
                     down_servers.size(), map.servers.size());
 }
 
+Result<ServerId> find_unchanged_server(const ChangeDraft& draft, std::uint32_t raw_server_id,
+                                       std::uint64_t known_sequence) {
+  return find_server(draft, raw_server_id).and_then([&](ServerId server_id) {
+    return check_not_superseded(fmt::format("server {}", server_id),
+                                draft.find_record(server_id)->command_sequence(), known_sequence)
+        .map([&] { return server_id; });
+  });
+}
+
+/// Returns the record for the command to edit.
+proto::ServerRecord& record_command(ChangeDraft& draft, ServerId server_id) {
+  proto::ServerRecord& record = draft.edit_record(server_id);
+  record.set_command_sequence(draft.get_next_sequence());
+  return record;
+}
+
 }  // namespace
 
 MembershipPolicy::MembershipPolicy(const ServerTracker& tracker, const MonitorOptions& options)
@@ -174,7 +190,8 @@ Result<proto::Empty> MembershipPolicy::set_membership(
     return make_error(ErrorCode::kInvalidArgument, "membership={} is unknown",
                       static_cast<int>(request.membership()));
   }
-  const Result<ServerId> server_id = find_server(draft, request.server_id());
+  const Result<ServerId> server_id =
+      find_unchanged_server(draft, request.server_id(), request.known_sequence());
   if (!server_id) {
     return forward_error(server_id);
   }
@@ -185,7 +202,7 @@ Result<proto::Empty> MembershipPolicy::set_membership(
                         validity.error().message);
     }
   }
-  draft.edit_record(*server_id).set_membership(request.membership());
+  record_command(draft, *server_id).set_membership(request.membership());
   update_weight(draft, *server_id);
   return {};
 }
@@ -204,12 +221,14 @@ Result<ServerId> find_server(const ChangeDraft& draft, std::uint32_t server_id) 
 Result<proto::Empty> set_maintenance(ChangeDraft& draft,
                                      const proto::SetMaintenanceRequest& request) {
   for (const std::uint32_t server_id : request.server_ids()) {
-    if (const Result<ServerId> found = find_server(draft, server_id); !found) {
+    if (const Result<ServerId> found =
+            find_unchanged_server(draft, server_id, request.known_sequence());
+        !found) {
       return forward_error(found);
     }
   }
   for (const std::uint32_t server_id : request.server_ids()) {
-    draft.edit_record(server_id).set_is_in_maintenance(request.is_in_maintenance());
+    record_command(draft, server_id).set_is_in_maintenance(request.is_in_maintenance());
   }
   return {};
 }

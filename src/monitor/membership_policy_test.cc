@@ -31,6 +31,7 @@ class MembershipPolicyTest : public MonitorFixture {
     proto::SetMembershipRequest request;
     request.set_server_id(server_id);
     request.set_membership(membership);
+    request.set_known_sequence(state.get_sequence());
     return commit_edit([&](ChangeDraft& draft) { return policy.set_membership(draft, request); });
   }
 

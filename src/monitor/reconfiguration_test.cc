@@ -53,7 +53,9 @@ class ReconfigurationTest : public MonitorFixture {
   Result<proto::AcceptLossReply> commit_loss() {
     proto::AcceptLossRequest request;
     request.add_partition_ids(0);
-    return commit_edit([&](ChangeDraft& draft) { return accept_loss(draft, tracker, request); });
+    return commit_edit([&](ChangeDraft& draft) {
+      return accept_loss(draft, tracker, request.outage_token(), request);
+    });
   }
 
   [[nodiscard]] proto::ClusterStatus get_status() const {

@@ -79,6 +79,12 @@ void handle_map_request(Leader& leader, proto::GetMapRequest request, Responder 
       });
 }
 
+void handle_sequence_query(Leader& leader, const proto::Empty& /*request*/, Responder responder) {
+  proto::StateSequence reply;
+  reply.set_sequence(leader.get_state().get_sequence());
+  responder.send_reply(reply);
+}
+
 void finish_attach(Leader& leader, const proto::AttachVolumeRequest& request,
                    proto::AttachVolumeReply reply, Responder responder) {
   const Epoch known_epoch = request.known_epoch();
@@ -125,7 +131,7 @@ void handle_loss(Leader& leader, proto::AcceptLossRequest request, Responder res
   RequestRouter::submit_request(
       leader, Scope::kMap, std::move(request), std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {
-        return accept_loss(draft, self.get_tracker(), queued);
+        return accept_loss(draft, self.get_tracker(), self.get_outage_token(), queued);
       },
       [](Leader& self, const auto&, const auto& reply, Responder pending) {
         self.get_plans().invalidate_plan();
@@ -192,6 +198,7 @@ void add_server_routes(RequestRouter& router) {
 }
 
 void add_volume_routes(RequestRouter& router) {
+  router.route_request(kGetSequence, handle_sequence_query);
   route_record_update(router, kCreateVolume, create_volume);
   route_record_update(router, kGetVolume, get_volume);
   route_record_update(router, kChangeSettings, change_settings);

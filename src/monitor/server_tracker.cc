@@ -86,13 +86,15 @@ void ServerTracker::advance_time(TimePoint now) {
     if (view.liveness != Liveness::kDown && get_silence(server_id) >= failure_timeout_) {
       spdlog::warn("server {} at {} is down", server_id, entry.address);
       view.liveness = Liveness::kDown;
+      ++outage_revision_;
     }
   }
 }
 
-void ServerTracker::mark_up(ServerView& view) const {
+void ServerTracker::mark_up(ServerView& view) {
   if (std::exchange(view.liveness, Liveness::kUp) != Liveness::kUp) {
     view.up_time = running_time_;
+    ++outage_revision_;
   }
   view.contact_time = running_time_;
 }
@@ -102,12 +104,14 @@ void ServerTracker::record_registration(ServerId server_id) {
   if (server_id >= views_.size() || views_[server_id].heartbeat.incarnation() !=
                                         state_.get_map().servers.at(server_id).incarnation) {
     mark_up(reset_view(server_id));
+    ++outage_revision_;
   }
 }
 
 void ServerTracker::record_stop(ServerId server_id) {
   views_[server_id].is_stopped = true;
   views_[server_id].liveness = Liveness::kDown;
+  ++outage_revision_;
 }
 
 void ServerTracker::record_rollback_check(std::uint32_t server_id) {

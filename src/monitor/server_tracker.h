@@ -85,6 +85,10 @@ class ServerTracker {
   void record_registration(ServerId server_id);
   void record_stop(ServerId server_id);
 
+  /// Increases when a server goes down, returns or restarts, and with each accepted loss.
+  [[nodiscard]] std::uint64_t get_outage_revision() const { return outage_revision_; }
+  void record_accepted_loss() { ++outage_revision_; }
+
   /// Ignores an id that is not in the committed map.
   void record_rollback_check(std::uint32_t server_id);
 
@@ -124,7 +128,7 @@ class ServerTracker {
 
  private:
   ServerView& reset_view(ServerId server_id);
-  void mark_up(ServerView& view) const;
+  void mark_up(ServerView& view);
 
   const ClusterState& state_;
   Duration failure_timeout_;
@@ -132,6 +136,7 @@ class ServerTracker {
   Duration running_time_{};
   /// Indexed by server id.
   std::vector<ServerView> views_;
+  std::uint64_t outage_revision_ = 0;
   std::uint64_t check_round_ = 0;
   std::uint64_t scrub_round_ = 0;
 };

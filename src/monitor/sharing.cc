@@ -57,7 +57,7 @@ Result<proto::VolumeInfo> edit_members(ChangeDraft& draft, const proto::SharingR
                                        decltype(add_member)& edit) {
   return validate_holder(request.holder()).and_then([&] {
     return update_volume(
-        draft, request.name(), request.request_token(),
+        draft, request.name(), request.request_token(), request.known_sequence(),
         [&](proto::VolumeRecord& volume) { return edit(volume, request.holder()); });
   });
 }
@@ -79,8 +79,8 @@ Result<void> validate_turn(const proto::VolumeRecord& volume,
                       request.holder(), volume.name());
   }
   if (request.known_generation() != volume.generation()) {
-    return make_error(ErrorCode::kConflict, "volume '{}' has generation={}, not {}", volume.name(),
-                      volume.generation(), request.known_generation());
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' has generation={}, not {}",
+                      volume.name(), volume.generation(), request.known_generation());
   }
   return {};
 }

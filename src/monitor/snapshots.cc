@@ -64,7 +64,7 @@ template <typename Edit>
 Result<proto::VolumeInfo> update_snapshots(ChangeDraft& draft,
                                            const proto::SnapshotRequest& request, Edit edit) {
   return parse_snapshot_name(request.name()).and_then([&](const SnapshotName& name) {
-    return update_volume(draft, name.volume, request.request_token(),
+    return update_volume(draft, name.volume, request.request_token(), request.known_sequence(),
                          [&](proto::VolumeRecord& volume) { return edit(volume, name.snapshot); });
   });
 }
@@ -180,17 +180,18 @@ Result<proto::VolumeInfo> clone_snapshot(ChangeDraft& draft,
   return create_volume(draft, creation).and_then([&](const proto::VolumeInfo& created) {
     add_clone_count(source, 1);
     draft.put_volume(parent);
-    return update_volume(draft, created.name(), 0, [&](proto::VolumeRecord& clone) {
-      clone.set_uses_origins(true);
-      proto::Origin& origin = *clone.add_origins();
-      origin.set_volume_id(parent.volume_id());
-      origin.set_name(request.name());
-      *origin.mutable_layers() = source.layers();
-      if (source.uses_origins()) {
-        clone.mutable_origins()->MergeFrom(parent.origins());
-      }
-      return Result<void>();
-    });
+    return update_volume(draft, created.name(), 0, draft.get_next_sequence(),
+                         [&](proto::VolumeRecord& clone) {
+                           clone.set_uses_origins(true);
+                           proto::Origin& origin = *clone.add_origins();
+                           origin.set_volume_id(parent.volume_id());
+                           origin.set_name(request.name());
+                           *origin.mutable_layers() = source.layers();
+                           if (source.uses_origins()) {
+                             clone.mutable_origins()->MergeFrom(parent.origins());
+                           }
+                           return Result<void>();
+                         });
   });
 }
 
@@ -207,10 +208,12 @@ Result<proto::SnapshotList> list_snapshots(const ChangeDraft& draft,
 
 Result<proto::VolumeInfo> flatten_volume(ChangeDraft& draft,
                                          const proto::GetVolumeRequest& request) {
-  return update_volume(draft, request.name(), 0, [](proto::VolumeRecord& volume) {
-    volume.set_is_flattening(volume.uses_origins());
-    return Result<void>();
-  });
+  // Flattening changes no block, so it may happen at any time.
+  return update_volume(draft, request.name(), 0, draft.get_next_sequence(),
+                       [](proto::VolumeRecord& volume) {
+                         volume.set_is_flattening(volume.uses_origins());
+                         return Result<void>();
+                       });
 }
 
 Result<proto::AttachVolumeReply> attach_snapshot(const ChangeDraft& draft,
@@ -297,6 +300,8 @@ void release_unused_origins(ChangeDraft& draft, proto::VolumeRecord& volume) {
   proto::VolumeRecord parent = *draft.find_volume(origin.volume_id());
   const int index = *find_snapshot(parent, parse_snapshot_name(origin.name())->snapshot);
   add_clone_count(*parent.mutable_snapshots(index), -1);
+  // A deletion of the snapshot that was refused until now must not succeed through a late copy.
+  record_command(draft, parent, 0);
   draft.put_volume(parent);
   volume.clear_origins();
 }

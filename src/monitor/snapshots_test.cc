@@ -29,6 +29,7 @@ class SnapshotsTest : public MonitorFixture {
     request.set_name(name);
     request.set_clone_name(clone_name);
     request.set_request_token(token);
+    request.set_known_sequence(state.get_sequence());
     return commit_edit([&](ChangeDraft& draft) { return operation(draft, request); });
   }
 
@@ -38,6 +39,7 @@ class SnapshotsTest : public MonitorFixture {
     request.set_name(name);
     request.set_holder("holder");
     request.set_since_snapshot(since_snapshot);
+    request.set_known_sequence(state.get_sequence());
     return commit_edit(
         [&](ChangeDraft& draft) { return attach_volume(draft, leases, request, now); });
   }
@@ -89,6 +91,7 @@ TEST_F(SnapshotsTest, OriginIsProtectedUntilNothingReadsIt) {
 
   proto::DeleteVolumeRequest deletion;
   deletion.set_name("nested");
+  deletion.set_known_sequence(state.get_sequence());
   ASSERT_TRUE(
       commit_edit([&](ChangeDraft& draft) { return delete_volume(draft, leases, deletion); }));
   ASSERT_TRUE(commit_request(delete_snapshot, "clone@early"));

@@ -54,16 +54,16 @@ proto::OfferArchiveReply StateRecovery::handle_offer(proto::OfferArchiveRequest 
   return reply;
 }
 
-proto::RecoverClusterReply StateRecovery::check_request(
-    const proto::RecoverClusterRequest& request) const {
+proto::RecoverClusterReply StateRecovery::check_request(const proto::RecoverClusterRequest& request,
+                                                        std::uint64_t outage_token) const {
   proto::RecoverClusterReply reply;
   if (!archive_) {
     reply.set_refusal_reason("no server has sent its copy of the state; start the servers");
     return reply;
   }
-  if (!request.accepts_loss()) {
+  if (!request.has_outage_token() || request.outage_token() != outage_token) {
     reply.set_refusal_reason(describe_uncertainty());
-    reply.set_can_accept_loss(true);
+    reply.set_outage_token(outage_token);
   }
   reply.set_was_recovered(reply.refusal_reason().empty());
   reply.set_volume_count(archive_->get_volume_ids().size());
@@ -112,6 +112,7 @@ proto::StateChange StateRecovery::build_snapshot() const {
   for (proto::VolumeRecord& volume : *snapshot.mutable_volumes()) {
     volume.set_min_next_generation(std::max(volume.generation(), volume.min_next_generation()) +
                                    kPerVolumeGap);
+    volume.set_command_sequence(snapshot.sequence());
     if (may_be_outdated) {
       assume_unarchived_changes(volume, ++revision);
     }

@@ -19,7 +19,7 @@ class StateRecovery {
   /// Returns the reply to `request`, which has a refusal_reason unless build_snapshot may be
   /// called.
   [[nodiscard]] proto::RecoverClusterReply check_request(
-      const proto::RecoverClusterRequest& request) const;
+      const proto::RecoverClusterRequest& request, std::uint64_t outage_token) const;
 
   /// The epoch, and the next generation, volume id and revision, are far above the archive's, and
   /// so above any that was issued and not archived.

@@ -85,8 +85,7 @@ void TransactionPipeline::run_batch() {
         loop_.get_time() + std::exchange(expedited_interval_, {}).value_or(epoch_interval_);
   }
   std::string bytes;
-  if (change.ByteSizeLong() > 0) {
-    change.set_sequence(state_.get_sequence() + 1);
+  if (change.sequence() != 0) {
     bytes = encode_change(change);
   }
   if (bytes.empty() && completions.empty() && !log_.is_keepalive_due()) {

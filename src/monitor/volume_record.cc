@@ -10,7 +10,7 @@
 namespace kobalt {
 namespace {
 
-constexpr int kMaxRecentTokens = 8;
+constexpr int kMaxRecentTokens = 16;
 constexpr std::size_t kMaxHolderBytes = 255;
 
 }  // namespace
@@ -92,18 +92,36 @@ proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume) {
   return info;
 }
 
+bool has_recent_token(const proto::VolumeRecord& volume, std::uint64_t request_token) {
+  return std::ranges::count(volume.recent_tokens(), request_token) > 0;
+}
+
+void record_command(const ChangeDraft& draft, proto::VolumeRecord& volume,
+                    std::uint64_t request_token) {
+  volume.set_command_sequence(draft.get_next_sequence());
+  if (request_token != 0) {
+    auto& tokens = *volume.mutable_recent_tokens();
+    tokens.Add(request_token);
+    tokens.erase(tokens.begin(), tokens.end() - std::min(tokens.size(), kMaxRecentTokens));
+  }
+}
+
+Result<void> check_not_superseded(const proto::VolumeRecord& volume, std::uint64_t known_sequence) {
+  return check_not_superseded(fmt::format("volume '{}'", volume.name()), volume.command_sequence(),
+                              known_sequence);
+}
+
 Result<proto::VolumeInfo> update_volume(ChangeDraft& draft, const std::string& name,
-                                        std::uint64_t request_token, VolumeEdit edit) {
+                                        std::uint64_t request_token, std::uint64_t known_sequence,
+                                        VolumeEdit edit) {
   Result<proto::VolumeRecord> volume = load_volume(draft, name);
-  if (!volume || std::ranges::count(volume->recent_tokens(), request_token) > 0) {
+  if (!volume || has_recent_token(*volume, request_token)) {
     return volume.map(describe_volume);
   }
-  return edit(*volume).map([&] {
-    if (request_token != 0) {
-      auto& tokens = *volume->mutable_recent_tokens();
-      tokens.Add(request_token);
-      tokens.erase(tokens.begin(), tokens.end() - std::min(tokens.size(), kMaxRecentTokens));
-    }
+  const Result<void> result =
+      check_not_superseded(*volume, known_sequence).and_then([&] { return edit(*volume); });
+  return result.map([&] {
+    record_command(draft, *volume, request_token);
     volume->set_settings_revision(volume->settings_revision() + 1);
     draft.put_volume(*volume);
     return describe_volume(*volume);

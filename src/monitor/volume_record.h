@@ -34,11 +34,21 @@ Result<void> check_detached(const proto::VolumeRecord& volume);
 
 proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume);
 
+/// Returns whether one of the latest commands on the volume had this token.
+bool has_recent_token(const proto::VolumeRecord& volume, std::uint64_t request_token);
+
+/// Makes the volume refuse the requests of commands that began earlier. `request_token` may be 0.
+void record_command(const ChangeDraft& draft, proto::VolumeRecord& volume,
+                    std::uint64_t request_token);
+
+Result<void> check_not_superseded(const proto::VolumeRecord& volume, std::uint64_t known_sequence);
+
 using VolumeEdit = absl::FunctionRef<Result<void>(proto::VolumeRecord&)>;
 
-/// Applies `edit`, unless it fails or a request with this nonzero token has applied it already. The
-/// holder learns of the change at its next lease renewal.
+/// Applies `edit`, unless it fails, the request is superseded, or a request with this nonzero token
+/// has applied it already. The holder learns of the change at its next lease renewal.
 Result<proto::VolumeInfo> update_volume(ChangeDraft& draft, const std::string& name,
-                                        std::uint64_t request_token, VolumeEdit edit);
+                                        std::uint64_t request_token, std::uint64_t known_sequence,
+                                        VolumeEdit edit);
 
 }  // namespace kobalt

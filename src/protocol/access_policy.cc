@@ -62,6 +62,7 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kOfferArchive.id, kServers},
     {kReserveServerId.id, kServers},
     {kGetMonitorMap.id, kAllRoles},
+    {kGetSequence.id, kClients},
     {kCreateVolume.id, kAdmins},
     {kGetVolume.id, kClients},
     {kListVolumes.id, kClients},

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "protocol/monitor_methods.h"
+
 namespace kobalt {
 namespace {
 
@@ -28,12 +30,14 @@ MonitorChannel::MonitorChannel(const RpcContext& context, const std::vector<std:
   }
 }
 
-void MonitorChannel::start_call(MethodId method_id, std::string request, Duration timeout,
-                                Callback<Message> callback) {
+void MonitorChannel::start_call(MethodId method_id, std::string request, RequestEncoder encoder,
+                                Duration timeout, Callback<Message> callback) {
   const CallId call_id = ++last_call_id_;
   Call& call = calls_.try_emplace(call_id, loop_).first->second;
   call.method_id = method_id;
   call.request = std::move(request);
+  call.encoder = std::move(encoder);
+  call.is_reading_sequence = call.encoder != nullptr;
   call.deadline = loop_.get_time() + timeout;
   call.callback = std::move(callback);
   send_attempt(call_id);
@@ -41,17 +45,37 @@ void MonitorChannel::start_call(MethodId method_id, std::string request, Duratio
 
 void MonitorChannel::send_attempt(CallId call_id) {
   Call& call = calls_.at(call_id);
-  ++call.attempt_count;
   channels_[leader_index_]->send_request(
-      call.method_id, {to_byte_span(call.request)}, call.deadline - loop_.get_time(),
+      call.is_reading_sequence ? kGetSequence.id : call.method_id,
+      {call.is_reading_sequence ? ByteSpan() : to_byte_span(call.request)},
+      call.deadline - loop_.get_time(),
       [this, call_id, monitor_index = leader_index_](Result<Message> reply) {
         if (!reply && is_retryable(reply.error().code)) {
           retry_call(call_id, monitor_index, reply.error());
         } else {
           leader_index_ = monitor_index;
-          finish_call(call_id, std::move(reply));
+          handle_leader_reply(call_id, std::move(reply));
         }
       });
+}
+
+void MonitorChannel::handle_leader_reply(CallId call_id, Result<Message> reply) {
+  Call& call = calls_.at(call_id);
+  if (std::exchange(call.is_reading_sequence, false)) {
+    const auto known = reply.and_then(parse_control_message<proto::StateSequence>);
+    if (!known) {
+      finish_call(call_id, forward_error(known));
+      return;
+    }
+    call.request = call.encoder(known->sequence());
+    send_attempt(call_id);
+  } else if (call.encoder && !reply && reply.error().code == ErrorCode::kConflict &&
+             loop_.get_time() < call.deadline) {
+    call.is_reading_sequence = true;
+    send_attempt(call_id);
+  } else {
+    finish_call(call_id, std::move(reply));
+  }
 }
 
 void MonitorChannel::retry_call(CallId call_id, std::size_t monitor_index, const Error& error) {
@@ -59,14 +83,15 @@ void MonitorChannel::retry_call(CallId call_id, std::size_t monitor_index, const
     leader_index_ = (leader_index_ + 1) % channels_.size();
   }
   Call& call = calls_.at(call_id);
+  ++call.failure_count;
   call.failures[monitor_index] = error.message;
   if (std::ranges::all_of(channels_, &RpcChannel::has_incompatible_peer)) {
     fail_call(call_id, ErrorCode::kPermissionDenied);
     return;
   }
   Duration delay{};
-  if (call.attempt_count % channels_.size() == 0) {
-    const auto round_count = static_cast<Duration::rep>(call.attempt_count / channels_.size());
+  if (call.failure_count % channels_.size() == 0) {
+    const auto round_count = static_cast<Duration::rep>(call.failure_count / channels_.size());
     delay = std::min(round_count * kRoundDelayStep, kMaxRoundDelay);
     delay -= Duration(loop_.generate_random() % (delay.count() / 2));
   }

@@ -21,6 +21,9 @@ namespace kobalt {
 /// answers fails with kTimeout or kUnavailable, or at once with kPermissionDenied if every address
 /// belongs to another cluster or protocol. The channel may be destroyed inside one of its
 /// callbacks.
+///
+/// If a request has an unset `known_sequence` (see StateSequence), the channel reads the sequence
+/// first, and starts again after kConflict while the call lasts.
 class MonitorChannel {
  public:
   /// `addresses` is not empty.
@@ -29,29 +32,43 @@ class MonitorChannel {
   template <typename Request, typename Reply>
   void call_method(Method<Request, Reply> method, const Request& request, Duration timeout,
                    std::type_identity_t<Callback<Reply>> callback) {
-    start_call(method.id, request.SerializeAsString(), timeout,
+    RequestEncoder encoder;
+    if constexpr (requires { request.known_sequence(); }) {
+      if (!request.has_known_sequence()) {
+        encoder = [copy = request](std::uint64_t known_sequence) mutable {
+          copy.set_known_sequence(known_sequence);
+          return copy.SerializeAsString();
+        };
+      }
+    }
+    start_call(method.id, request.SerializeAsString(), std::move(encoder), timeout,
                make_reply_parser<Reply>(std::move(callback)));
   }
 
  private:
   using CallId = std::uint64_t;
+  using RequestEncoder = absl::AnyInvocable<std::string(std::uint64_t known_sequence)>;
 
   struct Call {
     explicit Call(EventLoop& loop) : retry_timer(loop) {}
 
     MethodId method_id = 0;
     std::string request;
+    /// Null unless the channel supplies `known_sequence`.
+    RequestEncoder encoder;
+    bool is_reading_sequence = false;
     TimePoint deadline;
     Callback<Message> callback;
-    std::size_t attempt_count = 0;
+    std::size_t failure_count = 0;
     /// The last error message from each monitor that was tried, by index.
     std::map<std::size_t, std::string> failures;
     Timer retry_timer;
   };
 
-  void start_call(MethodId method_id, std::string request, Duration timeout,
+  void start_call(MethodId method_id, std::string request, RequestEncoder encoder, Duration timeout,
                   Callback<Message> callback);
   void send_attempt(CallId call_id);
+  void handle_leader_reply(CallId call_id, Result<Message> reply);
   void retry_call(CallId call_id, std::size_t monitor_index, const Error& error);
   void fail_call(CallId call_id, ErrorCode code);
   void finish_call(CallId call_id, Result<Message> reply);

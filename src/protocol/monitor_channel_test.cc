@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/monitor_methods.h"
 #include "protocol/test_support.h"
 
 namespace kobalt {
@@ -72,6 +73,50 @@ TEST_F(MonitorChannelTest, FailsAtOnceForAnotherCluster) {
                          {"second:1", "third:1"});
   EXPECT_EQ(call_and_wait(foreign, kEchoMethod).error().code, ErrorCode::kPermissionDenied);
   EXPECT_LT(call_duration, 50ms);
+}
+
+class KnownSequenceTest : public MonitorChannelTest {
+ protected:
+  void SetUp() override {
+    second.rpc.register_method(kGetSequence, [this](const proto::Empty&, Responder responder) {
+      proto::StateSequence reply;
+      reply.set_sequence(++sequence);
+      responder.send_reply(reply);
+    });
+    second.rpc.register_method(kDeleteVolume, [this](const auto& request, Responder responder) {
+      received_sequences.push_back(request.known_sequence());
+      if (request.known_sequence() < command_sequence) {
+        responder.send_error({ErrorCode::kConflict, "superseded"});
+      } else {
+        responder.send_reply(proto::Empty());
+      }
+    });
+  }
+
+  std::uint64_t sequence = 0;
+  std::uint64_t command_sequence = 3;
+  std::vector<std::uint64_t> received_sequences;
+};
+
+TEST_F(KnownSequenceTest, ReadsSequenceAgainAfterConflict) {
+  EXPECT_TRUE(call_and_wait(channel, kDeleteVolume));
+  EXPECT_THAT(received_sequences, testing::ElementsAre(1, 2, 3));
+}
+
+TEST_F(KnownSequenceTest, StopsRepeatingAtTimeout) {
+  command_sequence = UINT64_MAX;
+  EXPECT_FALSE(call_and_wait(channel, kDeleteVolume, 1s));
+  EXPECT_LT(call_duration, 1100ms);
+}
+
+TEST_F(KnownSequenceTest, KeepsSequenceOfCaller) {
+  proto::DeleteVolumeRequest request;
+  request.set_known_sequence(0);
+  Result<proto::Empty> result;
+  channel.call_method(kDeleteVolume, request, 1s, [&](const auto& reply) { result = reply; });
+  ASSERT_TRUE(scheduler.run_until([&] { return !result; }, 2s));
+  EXPECT_EQ(result.error().code, ErrorCode::kConflict);
+  EXPECT_THAT(received_sequences, testing::ElementsAre(0));
 }
 
 }  // namespace

@@ -20,6 +20,8 @@ inline constexpr Method<proto::OfferArchiveRequest, proto::OfferArchiveReply> kO
 inline constexpr Method<proto::Empty, proto::ReserveServerIdReply> kReserveServerId{105};
 
 inline constexpr Method<proto::GetMapRequest, proto::GetMapReply> kGetMonitorMap{110};
+/// Answered from memory: the lower value of a deposed leader can only cause a refusal.
+inline constexpr Method<proto::Empty, proto::StateSequence> kGetSequence{111};
 
 inline constexpr Method<proto::CreateVolumeRequest, proto::VolumeInfo> kCreateVolume{120};
 inline constexpr Method<proto::GetVolumeRequest, proto::VolumeInfo> kGetVolume{121};

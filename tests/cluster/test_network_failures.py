@@ -134,6 +134,28 @@ def test_abandoned_forced_attach_does_not_arrive_after_a_partition(start_cluster
     assert cluster.query_json("volume", "info", "disk")["holder"] == "gateway-1"
 
 
+def test_forced_attach_of_an_ended_command_does_not_fence_a_later_holder(start_cluster):
+    cluster = start_cluster(servers=3, gateways=2)
+    cluster.assign_group_ids()
+    cluster.create_volume("disk", VOLUME_BYTES)
+    cluster.block_connections(["gateway-2"], ["monitor-1"])
+    arguments = ("volume", "attach", "disk", "--gateway", "gateway-2")
+    attach = cluster.start_kobalt(*arguments, "--force")
+    with pytest.raises(subprocess.TimeoutExpired):
+        attach.wait(STALL_SECONDS)
+    attach.kill()
+    attach.wait()
+    handle = connect_nbd(cluster.attach_volume("disk"))
+    assert "still attaching" in cluster.run_refused(*arguments)
+    cluster.restore_connectivity()
+
+    wait_until(
+        lambda: "still attaching" not in cluster.run_refused(*arguments), "gateway-2 has a reply"
+    )
+    assert cluster.query_json("volume", "info", "disk")["holder"] == "gateway-1"
+    write_range(handle, 0, b"n" * BLOCK_BYTES)
+
+
 def test_io_continues_and_epochs_stay_bounded_under_partial_connectivity(start_cluster, start_load):
     cluster = start_cluster(servers=4)
     cluster.assign_group_ids()

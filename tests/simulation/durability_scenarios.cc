@@ -73,7 +73,12 @@ void wipe_both_holders(Scheduler& scheduler) {
                     "the status explains the stall");
   // After an operator has accepted the loss, only blocks that were written again are checked.
   std::ranges::for_each(simulation.workload.get_clients(), &Node::crash_process);
-  simulation.cluster.get_operator().execute_request(kAcceptLoss);
+  OperatorNode& operator_node = simulation.cluster.get_operator();
+  proto::AcceptLossRequest request;
+  request.set_is_dry_run(true);
+  request.set_outage_token(operator_node.execute_request(kAcceptLoss, request).outage_token());
+  request.set_is_dry_run(false);
+  operator_node.execute_request(kAcceptLoss, request);
   simulation.remove_faults();
   simulation.workload.cover_volumes(OperationKind::kWrite);
   simulation.require_convergence();

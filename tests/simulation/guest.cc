@@ -21,12 +21,14 @@ Guest::Guest(SimulatedLoop& loop, Client& client, TestVolume& test_volume, proto
       submission_timer_(loop) {
   loop_.defer_task(lifetime_.guard([this, &client, mode] {
     spdlog::info("{}: attaching with {}", test_volume_.get_name(), proto::AttachMode_Name(mode));
-    const auto attach =
-        kind_ == Kind::kShareable ? &Client::attach_shareable_volume : &Client::attach_volume;
-    (client.*attach)(test_volume_.get_name(), mode,
-                     lifetime_.guard([this](Result<std::unique_ptr<Volume>> volume) {
-                       handle_attachment(std::move(volume));
-                     }));
+    auto callback = lifetime_.guard(
+        [this](Result<std::unique_ptr<Volume>> volume) { handle_attachment(std::move(volume)); });
+    if (kind_ == Kind::kShareable) {
+      client.attach_shareable_volume(test_volume_.get_name(), mode, std::nullopt,
+                                     std::move(callback));
+    } else {
+      client.attach_volume(test_volume_.get_name(), mode, std::move(callback));
+    }
   }));
 }
 
