@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/concurrent.h"
+#include "base/host_port.h"
 #include "base/layers.h"
 #include "gateway/export_address.h"
 #include "gateway/snapshot_registry.h"
@@ -88,7 +89,7 @@ Result<std::unique_ptr<Listener>> ExportTable::open_tcp_listener(const std::stri
   }
   // Resolving a host name would block the other volumes of this thread.
   const Result<SocketAddress> resolved = resolve_address(tcp_address, NameLookup::kForbidden);
-  if (!resolved || resolved->is_unix() || tcp_address.ends_with(":0")) {
+  if (!resolved || resolved->is_unix() || parse_host_port(tcp_address).value().port == 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid TCP address \"{}\": expected IP:PORT with a port other than 0",
                       tcp_address);

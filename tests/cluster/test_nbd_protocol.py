@@ -200,6 +200,7 @@ def test_unusable_tcp_address_leaves_the_volume_detached(start_cluster):
         (used_address, "already in use"),
         ("localhost:10809", "expected IP:PORT"),
         ("127.0.0.1:0", "expected IP:PORT"),
+        ("127.0.0.1:00", "expected IP:PORT"),
     ]:
         result = cluster.run_kobalt("volume", "attach", "disk", "--tcp", address, check=False)
         assert result.returncode != 0
