@@ -63,7 +63,7 @@ volume operations at all. This time the source was read too, to find causes and 
 | A write that a migration repeats could revert a later, acknowledged one. | The journal on migration admitted it, against promise 2. A directed cluster test reproduced it at the first attempt. | [Fixed](migration.md#a-holder-that-stops-answering). |
 | The command line printed a log line before its URI when it reloaded a credential. | A key rotation during a forced attach, in the second run with rotations. The load could not connect. | Fixed: its log goes to standard error. |
 | Erasing etcd during a migration fenced both gateways. | 800 unexpected `EIO` in a run of 15 minutes. The empty catalog had answered their watches with "deleted". | Fixed: a watch of an unknown generation is retried, and a leader with an empty map holds catalog requests for 1.5 s. |
-| A forced attach took effect a second time, 29 s later, and fenced the next holder. | Partitions between separate machines. The gateway had repeated the request on a new connection, and the timing fits a retransmission on the closed one. A cluster test reproduces such a late delivery. | Fixed: callers close with a reset. A request that the network itself delays remains possible; making a forced attach conditional on the generation would exclude it, and was not built. |
+| A forced attach took effect a second time, 29 s later, and fenced the next holder. | Partitions between separate machines. The gateway had repeated the request on a new connection, and the timing fits a retransmission on the closed one. A cluster test reproduces such a late delivery. | Fixed: callers close with a reset, and the monitors refuse [late requests](late-requests.md). |
 | A hand-over lifts the limits for the waiting requests, and each turn has a new burst. | Reading the source. | Documented. A guest cannot cause a hand-over, and a migration has about three. |
 | A file of changes from a grown volume is refused until the restored volume is resized. | The first run with restores. | Documented; the error names the command. |
 | `export --since` is refused for a base that a rollback has cut out of the ancestry. | A run that retried it for five minutes. | Documented. The refusal is right, so the harness now tracks the ancestry. |
