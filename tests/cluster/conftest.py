@@ -34,12 +34,8 @@ def start_cluster(unstarted_cluster):
     checks.callback(check_logs, cluster)
     checks.callback(cluster.destroy_cluster)
 
-    def start(servers=6, monitors=1, disk_size="512M", rebuild_delay="10m", **options):
-        options.update(
-            servers=servers, monitors=monitors, disk_size=disk_size, rebuild_delay=rebuild_delay
-        )
-        flags = [f"--{key.replace('_', '-')}={value}" for key, value in options.items()]
-        cluster.run_dev("up", "--sparse", *flags)
+    def start(**options):
+        cluster.create_cluster(**options)
         checks.callback(cluster.check_no_crash)
         return cluster
 
@@ -52,8 +48,8 @@ def start_load(start_cluster):
     """Returns a function that fills a volume and starts a VerifiedLoad on it."""
     with contextlib.ExitStack() as stack:
 
-        def start(uri, **options):
-            load = VerifiedLoad(uri, **options)
+        def start(uri):
+            load = VerifiedLoad(uri)
             stack.callback(load.request_stop)
             load.fill_volume()
             load.start_workers()

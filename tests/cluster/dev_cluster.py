@@ -26,6 +26,10 @@ BIN_DIRECTORY = Path(
 # Timeouts only end a test that hangs. Speed targets belong to the benchmarks.
 TIMEOUT_SECONDS = 120
 POLL_INTERVAL_SECONDS = 0.05
+# How long a request must remain unanswered to count as stalled.
+STALL_SECONDS = 3
+
+DEFAULT_OPTIONS = {"servers": 6, "monitors": 1, "disk_size": "512M", "rebuild_delay": "10m"}
 
 
 def wait_until(predicate, description, timeout_seconds=TIMEOUT_SECONDS):
@@ -37,7 +41,7 @@ def wait_until(predicate, description, timeout_seconds=TIMEOUT_SECONDS):
     return result
 
 
-def run_command(*arguments, check=True, timeout_seconds=2 * TIMEOUT_SECONDS):
+def run_command(*arguments, check=True):
     command = [str(argument) for argument in arguments]
     process = subprocess.run(
         command,
@@ -45,7 +49,7 @@ def run_command(*arguments, check=True, timeout_seconds=2 * TIMEOUT_SECONDS):
         capture_output=True,
         text=True,
         errors="replace",
-        timeout=timeout_seconds,
+        timeout=2 * TIMEOUT_SECONDS,
         check=False,
     )
     assert not check or process.returncode == 0, (
@@ -55,8 +59,9 @@ def run_command(*arguments, check=True, timeout_seconds=2 * TIMEOUT_SECONDS):
 
 
 def get_error(process):
-    """Returns the message of a command that must have failed."""
+    """Returns the message of a command that must have failed without printing a result."""
     assert process.returncode != 0, process.stdout
+    assert process.stdout == ""
     return process.stderr
 
 
@@ -92,8 +97,18 @@ class DevCluster:
         """Returns the error message."""
         return get_error(self.run_kobalt(*arguments, check=False))
 
-    def start_kobalt(self, *arguments):
-        return subprocess.Popen([*self.program, "--config", self.config_path, *arguments])
+    def start_kobalt(self, *arguments, **popen_options):
+        return subprocess.Popen(
+            [*self.program, "--config", self.config_path, *arguments], **popen_options
+        )
+
+    def create_cluster(self, **options):
+        """The keywords are the options of `dev up`."""
+        flags = [
+            f"--{key.replace('_', '-')}={value}"
+            for key, value in (DEFAULT_OPTIONS | options).items()
+        ]
+        self.run_dev("up", "--sparse", *flags)
 
     def read_config(self):
         return tomllib.loads(self.config_path.read_text())
@@ -121,6 +136,12 @@ class DevCluster:
         wait_until(
             lambda: re.search(pattern, "\n".join(self.get_status().get("problems", []))),
             f"status reports '{pattern}'",
+        )
+
+    def wait_for_status_error(self, text):
+        wait_until(
+            lambda: text in self.run_kobalt("status", check=False).stderr,
+            f"status fails with '{text}'",
         )
 
     def create_volume(self, name, size_bytes):
@@ -172,6 +193,10 @@ class DevCluster:
         self.check_no_crash()
         self.run_dev("start", *names)
         self.expected_exits -= set(names or self.expected_exits)
+
+    def try_start_processes(self, *names):
+        """`dev start` starts the processes even if it then reports an error, which is returned."""
+        return self.run_kobalt("dev", "start", "--dir", self.directory, *names, check=False).stderr
 
     def stop_cluster(self):
         self.check_no_crash()

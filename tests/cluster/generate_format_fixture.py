@@ -180,8 +180,7 @@ class FixtureWriter:
 
 
 def generate_fixture(cluster, archive_path):
-    flags = [f"--{key.replace('_', '-')}={value}" for key, value in CLUSTER_OPTIONS.items()]
-    cluster.run_dev("up", "--sparse", "--monitors=1", "--rebuild-delay=10m", *flags)
+    cluster.create_cluster(**CLUSTER_OPTIONS)
     writer = FixtureWriter(cluster)
     writer.write_cluster()
     manifest = {"catalog": read_catalog(cluster), "contents": writer.describe_contents()}

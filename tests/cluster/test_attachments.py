@@ -5,11 +5,20 @@ import signal
 
 import nbd
 import pytest
-from dev_cluster import BIN_DIRECTORY, BLOCK_BYTES, MIB, TIMEOUT_SECONDS, run_command, wait_until
+from dev_cluster import (
+    BIN_DIRECTORY,
+    BLOCK_BYTES,
+    MIB,
+    TIMEOUT_SECONDS,
+    get_error,
+    run_command,
+    wait_until,
+)
 from verified_load import (
     NEW_BLOCK,
     OLD_BLOCK,
     connect_nbd,
+    get_errno,
     is_completed,
     read_range,
     start_write,
@@ -75,9 +84,7 @@ def test_gateway_refuses_a_name_that_is_in_use_or_invalid(start_cluster):
         ("g" * 80, "shorten runtime_directory"),
         ("a/b", "contains '/'"),
     ]:
-        process = run_command(*command, name, check=False)
-        assert process.returncode != 0
-        assert expected_text in process.stderr
+        assert expected_text in get_error(run_command(*command, name, check=False))
     write_range(handle, 0, NEW_BLOCK)
 
 
@@ -122,9 +129,7 @@ def test_fenced_gateway_neither_writes_nor_reads_stale_data(start_cluster):
     cluster.resume_processes("gateway-1")
 
     for cookie in cookies:
-        with pytest.raises(nbd.Error) as raised:
-            is_completed(first, cookie, TIMEOUT_SECONDS)
-        assert raised.value.errnum == errno.EIO
+        assert get_errno(is_completed, first, cookie, TIMEOUT_SECONDS) == errno.EIO
     cluster.run_kobalt("volume", "detach", "disk")
     assert all(read_range(second, offset, BLOCK_BYTES) == NEW_BLOCK for offset in offsets)
     assert "gateway-2" in cluster.run_refused("volume", "attach", "disk")

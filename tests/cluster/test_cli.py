@@ -4,7 +4,7 @@ import json
 import re
 
 import pytest
-from dev_cluster import BIN_DIRECTORY, GIB, run_command, wait_until
+from dev_cluster import BIN_DIRECTORY, GIB, get_error, run_command, wait_until
 
 
 def run_kobalt(*arguments, check=True):
@@ -19,12 +19,6 @@ def collect_help_texts(*command):
     for name in re.findall(r"^  (\S+)", subcommand_section, re.MULTILINE):
         texts.update(collect_help_texts(*command, name))
     return texts
-
-
-def get_error(process):
-    assert process.returncode != 0
-    assert process.stdout == ""
-    return process.stderr
 
 
 def test_every_command_has_an_example_of_itself():
@@ -68,7 +62,7 @@ def test_errors_about_an_attached_volume_name_the_next_step(start_cluster, tmp_p
         (("export", "disk", "-"), "standard output"),
         (("delete", "disk@monday"), "not a snapshot's"),
     ):
-        assert expected in get_error(cluster.run_kobalt("volume", *arguments, check=False))
+        assert expected in cluster.run_refused("volume", *arguments)
 
 
 def test_config_error_names_file_and_line(tmp_path, monkeypatch):
@@ -92,9 +86,7 @@ def test_volume_commands(start_cluster):
     cluster = start_cluster(servers=3)
     cluster.create_volume("vm-b", "20GB")
     cluster.create_volume("vm-a", "1.5g")
-    assert "vm-a" in get_error(
-        cluster.run_kobalt("volume", "create", "vm-a", "--size", "1G", check=False)
-    )
+    assert "vm-a" in cluster.run_refused("volume", "create", "vm-a", "--size", "1G")
     volumes = cluster.query_json("volume", "list")
     assert [(volume["name"], volume["size_bytes"]) for volume in volumes] == [
         ("vm-a", 3 * GIB // 2),
@@ -106,14 +98,12 @@ def test_volume_commands(start_cluster):
     assert cluster.run_kobalt("volume", "list").stdout == (
         "NAME  SIZE      HOLDER\nvm-a  1.5 GiB   gateway-1\nvm-b  18.6 GiB  -\n"
     )
-    assert "gateway-1" in get_error(cluster.run_kobalt("volume", "delete", "vm-a", check=False))
-    assert "gateway-9" in get_error(
-        cluster.run_kobalt("volume", "attach", "vm-b", "--gateway", "gateway-9", check=False)
-    )
+    assert "gateway-1" in cluster.run_refused("volume", "delete", "vm-a")
+    assert "gateway-9" in cluster.run_refused("volume", "attach", "vm-b", "--gateway", "gateway-9")
 
     cluster.run_kobalt("volume", "detach", "vm-a")
     cluster.run_kobalt("volume", "delete", "vm-a")
-    assert "vm-a" in get_error(cluster.run_kobalt("volume", "info", "vm-a", check=False))
+    assert "vm-a" in cluster.run_refused("volume", "info", "vm-a")
 
 
 def test_map_commands_agree(start_cluster):
@@ -127,16 +117,14 @@ def test_map_commands_agree(start_cluster):
 
     location = cluster.query_json("map", "locate", "disk", "512M")
     assert location["replicas"] == cluster_map["partitions"][location["partition"]]
-    assert "outside" in get_error(cluster.run_kobalt("map", "locate", "disk", "1G", check=False))
+    assert "outside" in cluster.run_refused("map", "locate", "disk", "1G")
 
 
 def test_dead_server_is_reported(start_cluster):
     cluster = start_cluster(servers=3, partitions=64)
     cluster.run_kobalt("server", "ok-to-stop", 1)
     cluster.kill_processes("server-2")
-    assert "timed out" in get_error(
-        cluster.run_kobalt("wait", "--healthy", "--timeout", "1s", check=False)
-    )
+    assert "timed out" in cluster.run_refused("wait", "--healthy", "--timeout", "1s")
     cluster.wait_for_health("degraded")
     assert [server["state"] for server in cluster.query_json("server", "list")] == [
         "up",
@@ -144,16 +132,16 @@ def test_dead_server_is_reported(start_cluster):
         "up",
     ]
     assert "2 of 3 up" in cluster.run_kobalt("status").stdout
-    assert "64 partitions" in get_error(cluster.run_kobalt("server", "ok-to-stop", 1, check=False))
+    assert "64 partitions" in cluster.run_refused("server", "ok-to-stop", 1)
 
 
 def test_accepting_loss_needs_confirmation(start_cluster):
     cluster = start_cluster(servers=5, partitions=64)
-    assert "no partition" in get_error(cluster.run_kobalt("cluster", "accept-loss", check=False))
+    assert "no partition" in cluster.run_refused("cluster", "accept-loss")
     cluster.kill_processes("server-1", "server-2")
     wait_until(lambda: cluster.get_status()["up_server_count"] == 3, "both servers are down")
 
-    error = get_error(cluster.run_kobalt("cluster", "accept-loss", check=False))
+    error = cluster.run_refused("cluster", "accept-loss")
     assert "--confirm-data-loss" in error
     assert cluster.get_status()["health"] == "unavailable"
 

@@ -23,13 +23,6 @@ def list_volume_names(cluster):
     return {volume["name"] for volume in cluster.query_json("volume", "list")}
 
 
-def wait_until_refused(cluster):
-    def is_refused():
-        return "restored from an old" in cluster.run_kobalt("status", check=False).stderr
-
-    wait_until(is_refused, "the monitors refuse the state in etcd")
-
-
 def test_paused_leader_is_replaced_and_catches_up_when_it_resumes(start_cluster, start_load):
     cluster = start_cluster(servers=3, monitors=3)
     load = start_load(cluster.create_and_attach_volume(VOLUME_BYTES))
@@ -53,11 +46,8 @@ def test_exceeded_etcd_quota_is_reported_and_the_monitors_continue_afterwards(st
         body = json.dumps({"action": action, "memberID": "1", "alarm": "NOSPACE"})
         urllib.request.urlopen(url, body.encode()).close()
 
-    def is_reported():
-        return "database space exceeded" in cluster.run_kobalt("status", check=False).stderr
-
     change_alarm("ACTIVATE")
-    wait_until(is_reported, "the command line names etcd's quota")
+    cluster.wait_for_status_error("database space exceeded")
     change_alarm("DEACTIVATE")
     cluster.create_volume("disk", MIB)
 
@@ -89,8 +79,8 @@ def test_monitors_refuse_old_etcd_until_it_is_current(
     if not is_wiped:
         (tmp_path / "old").rename(etcd_directory)
     # The command itself may already report the refusal.
-    cluster.run_kobalt("dev", "start", "--dir", cluster.directory, "etcd-1", check=False)
-    wait_until_refused(cluster)
+    cluster.try_start_processes("etcd-1")
+    cluster.wait_for_status_error("restored from an old")
     assert cluster.run_refused("volume", "create", "new", "--size=1M")
     load.wait_for_progress()
 

@@ -4,7 +4,7 @@ import os
 import signal
 
 import pytest
-from dev_cluster import BIN_DIRECTORY, MIB, DevCluster, run_command, wait_until
+from dev_cluster import BIN_DIRECTORY, MIB, DevCluster, get_error, run_command, wait_until
 
 SMALL_CLUSTER_OPTIONS = ("--servers=3", "--monitors=1", "--disk-size=64M", "--partitions=64")
 
@@ -114,6 +114,5 @@ def test_refused_command_creates_nothing(tmp_path, arguments, expected):
     process = run_command(
         BIN_DIRECTORY / "kobalt", "dev", *arguments, "--dir", tmp_path, check=False
     )
-    assert process.returncode != 0
-    assert expected in process.stderr
+    assert expected in get_error(process)
     assert list(tmp_path.iterdir()) == []

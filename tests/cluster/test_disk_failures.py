@@ -7,11 +7,10 @@ import random
 import resource
 import shutil
 
-import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, MIB, run_command, wait_until
 from disk_faults import flip_bits, wipe_disks
-from verified_load import connect_nbd, read_range, write_range
+from verified_load import connect_nbd, get_errno, read_range, write_range
 
 VOLUME_BYTES = 64 * MIB
 
@@ -60,9 +59,7 @@ def test_block_without_a_good_copy_fails_until_it_is_overwritten(start_cluster):
     for name in cluster.get_names("server"):
         assert corrupt_copies(cluster, name, {lost_block}) == 1
 
-    with pytest.raises(nbd.Error) as raised:
-        read_range(handle, 0, BLOCK_BYTES)
-    assert raised.value.errnum == errno.EIO
+    assert get_errno(read_range, handle, 0, BLOCK_BYTES) == errno.EIO
     assert read_range(handle, BLOCK_BYTES, BLOCK_BYTES) == other_block
     assert cluster.query_json("scrub", "--wait")["unrepaired_blocks"] > 0
     write_range(handle, 0, other_block)

@@ -1,12 +1,13 @@
-"""The present programs open the disks and the etcd state that each release wrote."""
+"""The present programs open the disks and etcd state of each release, and no unknown format."""
 
 import hashlib
 import json
 import os
+import struct
 
 import nbd
 import pytest
-from dev_cluster import CHUNK_BYTES, MIB, run_command, wait_until
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, run_command
 from format_fixture import (
     CLUSTER_OPTIONS,
     FIXTURE_DIRECTORY,
@@ -16,6 +17,7 @@ from format_fixture import (
     read_catalog,
 )
 from verified_load import connect_nbd, read_range, write_range
+from wire_client import compute_crc32c
 
 RELEASES = ["0.1.0"]
 
@@ -59,11 +61,8 @@ def test_cluster_of_a_release_opens_with_all_data(start_cluster, release, catalo
             call_etcd(cluster, "put", entry)
     else:
         cluster.start_processes(*SERVER_NAMES)
-        cluster.run_kobalt("dev", "start", "--dir", cluster.directory, "monitor-1", check=False)
-        wait_until(
-            lambda: "cluster recover" in cluster.run_kobalt("status", check=False).stderr,
-            "the monitors refuse the empty etcd",
-        )
+        cluster.try_start_processes("monitor-1")
+        cluster.wait_for_status_error("cluster recover")
         cluster.run_kobalt("cluster", "recover")
     cluster.start_processes()
     cluster.check_replicas_identical()
@@ -77,3 +76,19 @@ def test_cluster_of_a_release_opens_with_all_data(start_cluster, release, catalo
     # Repair would hide a disk that could not be opened.
     for name in SERVER_NAMES:
         assert "formatting disk" not in (cluster.directory / "logs" / f"{name}.log").read_text()
+
+
+def test_disk_of_an_unknown_format_version_is_refused_and_left_unchanged(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size="64M")
+    cluster.stop_processes("server-1")
+    (path,) = cluster.get_disk_paths("server-1")
+    contents = bytearray(path.read_bytes())
+    for offset in (0, 31 * BLOCK_BYTES):
+        struct.pack_into("<I", contents, offset + 8, 99)
+        struct.pack_into(
+            "<I", contents, offset + 30, compute_crc32c(contents[offset : offset + 30])
+        )
+    path.write_bytes(contents)
+    assert "format_version=99" in cluster.try_start_processes("server-1")
+    is_unchanged = path.read_bytes() == contents
+    assert is_unchanged

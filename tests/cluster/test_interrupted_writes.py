@@ -2,8 +2,15 @@
 
 from dev_cluster import BLOCK_BYTES, MIB
 from disk_faults import flip_bits
-from test_wire_protocol import NEW_BLOCK, OLD_BLOCK, SUCCESS, send_write
-from verified_load import connect_nbd, read_range, wait_for_export, write_range
+from verified_load import (
+    NEW_BLOCK,
+    OLD_BLOCK,
+    connect_nbd,
+    read_range,
+    wait_for_export,
+    write_range,
+)
+from wire_client import SUCCESS, send_write
 
 
 def test_scrub_discards_an_interrupted_write_whose_only_copy_is_corrupt(start_cluster):

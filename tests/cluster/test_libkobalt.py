@@ -87,8 +87,8 @@ def test_bench_detects_lost_data_after_restart(cluster, tmp_path):
 
 
 def test_interrupted_bench_detaches_and_reports_skipped_verification(cluster):
-    arguments = ("--config", cluster.config_path, "bench", "disk", "--verify-all", "--duration=2m")
-    with subprocess.Popen([*cluster.program, *arguments], stderr=subprocess.PIPE) as process:
+    arguments = ("bench", "disk", "--verify-all", "--duration=2m")
+    with cluster.start_kobalt(*arguments, stderr=subprocess.PIPE) as process:
         wait_until(lambda: "bench-" in cluster.run_kobalt("volume", "list").stdout, "attachment")
         process.terminate()
         assert b"interrupted" in process.communicate()[1]

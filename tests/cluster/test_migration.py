@@ -9,6 +9,7 @@ from verified_load import (
     NEW_BLOCK,
     OLD_BLOCK,
     connect_nbd,
+    get_errno,
     is_completed,
     read_range,
     start_write,
@@ -84,12 +85,10 @@ def test_source_continues_when_the_destination_dies_holding_the_volume(migration
     load.finish_and_verify()
 
     third_gateway = ("--gateway", "gateway-3")
-    refusal = cluster.run_kobalt(
-        "volume", "attach", "disk", "--migrate", *third_gateway, check=False
-    )
-    assert "already migrating between gateway-1 and gateway-2" in refusal.stderr
-    refusal = cluster.run_kobalt("volume", "detach", "disk", "--force", check=False)
-    assert "attached to gateway-1" in refusal.stderr
+    refusal = cluster.run_refused("volume", "attach", "disk", "--migrate", *third_gateway)
+    assert "already migrating between gateway-1 and gateway-2" in refusal
+    refusal = cluster.run_refused("volume", "detach", "disk", "--force")
+    assert "attached to gateway-1" in refusal
     cluster.run_kobalt("volume", "detach", "disk", "--gateway", "gateway-2", "--force")
     load.uri = share_volume(cluster, "gateway-3")
     load.verify_volume()
@@ -113,9 +112,7 @@ def test_forced_attach_ends_a_migration(migration):
     forced = connect_nbd(cluster.attach_volume("disk", "--force", "--gateway", "gateway-3"))
     write_range(forced, 0, NEW_BLOCK)
     for handle in handles:
-        with pytest.raises(nbd.Error) as raised:
-            write_range(handle, 0, OLD_BLOCK)
-        assert raised.value.errnum == errno.EIO
+        assert get_errno(write_range, handle, 0, OLD_BLOCK) == errno.EIO
     assert read_range(forced, 0, BLOCK_BYTES) == NEW_BLOCK
     assert get_members(cluster) == ("gateway-3", None)
 
@@ -153,9 +150,7 @@ def test_snapshot_export_is_read_only_and_survives_a_restart(start_cluster, sign
     assert handle.is_read_only()
     handle.set_strict_mode(0)
     for request, argument in ((handle.pwrite, NEW_BLOCK), (handle.trim, 512), (handle.zero, 512)):
-        with pytest.raises(nbd.Error) as raised:
-            request(argument, 0)
-        assert raised.value.errnum == errno.EPERM
+        assert get_errno(request, argument, 0) == errno.EPERM
     assert read_range(handle, 0, BLOCK_BYTES) == OLD_BLOCK
     for name in ("detached", "deleted"):
         with pytest.raises(nbd.Error):

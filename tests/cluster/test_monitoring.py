@@ -107,8 +107,7 @@ def test_top_shows_busy_volume_and_slow_server(start_cluster, start_load):
 def test_top_refreshes_on_terminal(start_cluster):
     cluster = start_cluster(servers=3)
     reader, terminal = pty.openpty()
-    command = [*cluster.program, "--config", cluster.config_path, "top"]
-    with subprocess.Popen(command, stdout=terminal) as process, os.fdopen(reader) as screen:
+    with cluster.start_kobalt("top", stdout=terminal) as process, os.fdopen(reader) as screen:
         os.close(terminal)
         frames = (line for line in screen if line.startswith("\x1b[H"))
         headlines = [next(frames), next(frames)]

@@ -11,7 +11,7 @@ from urllib.parse import unquote
 import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, GIB, KIB, MIB, TIMEOUT_SECONDS
-from verified_load import connect_nbd, is_completed, read_range, start_write, write_range
+from verified_load import connect_nbd, get_errno, is_completed, read_range, start_write, write_range
 
 VOLUME_BYTES = 4 * GIB
 HOLE = nbd.STATE_HOLE | nbd.STATE_ZERO
@@ -35,12 +35,6 @@ def get_data_ranges(handle, size_bytes):
             ranges.append((first, offset + size - first))
         offset += size
     return ranges
-
-
-def get_errno(function, *arguments):
-    with pytest.raises(nbd.Error) as raised:
-        function(*arguments)
-    return raised.value.errnum
 
 
 def test_handshake_describes_the_export(uri):
@@ -202,7 +196,5 @@ def test_unusable_tcp_address_leaves_the_volume_detached(start_cluster):
         ("127.0.0.1:0", "expected IP:PORT"),
         ("127.0.0.1:00", "expected IP:PORT"),
     ]:
-        result = cluster.run_kobalt("volume", "attach", "disk", "--tcp", address, check=False)
-        assert result.returncode != 0
-        assert expected_text in result.stderr
+        assert expected_text in cluster.run_refused("volume", "attach", "disk", "--tcp", address)
     assert not cluster.query_json("volume", "info", "disk")["holder"]

@@ -5,15 +5,21 @@ import subprocess
 
 import nbd
 import pytest
-from dev_cluster import BLOCK_BYTES, MIB, TIMEOUT_SECONDS, DevCluster, run_command, wait_until
+from dev_cluster import (
+    BLOCK_BYTES,
+    MIB,
+    STALL_SECONDS,
+    TIMEOUT_SECONDS,
+    DevCluster,
+    run_command,
+    wait_until,
+)
 from verified_load import connect_nbd, is_completed, read_range, start_write, write_range
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and group ids need root")
 
 VOLUME_BYTES = 64 * MIB
 FIRST_GROUP_ID = 60000
-# How long a request must remain unanswered to count as stalled.
-STALL_SECONDS = 3
 
 
 class NamespacedCluster(DevCluster):

@@ -10,11 +10,6 @@ from verified_load import NEW_BLOCK, connect_nbd, is_completed, read_range, star
 VOLUME_BYTES = 32 * MIB
 
 
-def start_ignoring_health(cluster, *names):
-    """`dev start` reports the monitors' refusal, but starts the processes."""
-    cluster.run_kobalt("dev", "start", "--dir", cluster.directory, *names, check=False)
-
-
 def list_catalog(cluster):
     return {
         volume["name"]: (
@@ -51,11 +46,8 @@ def test_recovery_restores_every_volume_and_snapshot(
     shutil.rmtree(etcd_directory)
     if not is_wiped:
         (tmp_path / "old").rename(etcd_directory)
-    start_ignoring_health(cluster, "etcd-1", "monitor-1", *servers)
-    wait_until(
-        lambda: "cluster recover" in cluster.run_kobalt("status", check=False).stderr,
-        "the monitors refuse the state in etcd",
-    )
+    cluster.try_start_processes("etcd-1", "monitor-1", *servers)
+    cluster.wait_for_status_error("cluster recover")
     if not restarts_servers:
         load.wait_for_progress()
 
@@ -75,7 +67,7 @@ def test_recovery_without_a_server_needs_confirmation(start_cluster, start_load)
     load = start_load(cluster.create_and_attach_volume(VOLUME_BYTES))
     cluster.kill_processes("etcd-1", "monitor-1", "server-1")
     shutil.rmtree(cluster.directory / "etcd-1")
-    start_ignoring_health(cluster, "etcd-1", "monitor-1")
+    cluster.try_start_processes("etcd-1", "monitor-1")
 
     def names_missing_server():
         return "servers 1 have not reported" in cluster.run_refused(
@@ -100,7 +92,7 @@ def test_wiped_etcd_does_not_fence_a_migration(start_cluster):
     cluster.kill_processes("etcd-1", "monitor-1")
     shutil.rmtree(cluster.directory / "etcd-1")
     with ThreadPoolExecutor() as executor:
-        executor.submit(start_ignoring_health, cluster, "etcd-1", "monitor-1")
+        executor.submit(cluster.try_start_processes, "etcd-1", "monitor-1")
         wait_until(
             lambda: cluster.run_kobalt("volume", "list", check=False).returncode == 0,
             "the monitor serves the empty catalog",

@@ -1,7 +1,7 @@
 """Crashes and restarts of servers and of the control plane, under verified load."""
 
 import nbd
-from dev_cluster import BLOCK_BYTES, GIB, MIB, TIB, TIMEOUT_SECONDS
+from dev_cluster import BLOCK_BYTES, GIB, MIB, STALL_SECONDS, TIB, TIMEOUT_SECONDS
 from disk_faults import wipe_disks
 from verified_load import (
     NEW_BLOCK,
@@ -14,8 +14,6 @@ from verified_load import (
 )
 
 VOLUME_BYTES = 64 * MIB
-# How long a request must remain unanswered to count as stalled.
-STALL_SECONDS = 3
 
 
 def check_read_stalls_until_started(cluster, handle, server_name):

@@ -1,36 +1,11 @@
 """Writes that are sent to a server directly, as a client with an old map or generation would."""
 
-import struct
-
 from dev_cluster import BLOCK_BYTES, MIB
 from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, read_range, write_range
-from wire_client import SUCCESS, call_as_role, compute_crc32c, encode_request
+from wire_client import SUCCESS, send_write
 
-METHOD_WRITE_BLOCKS = 1
-CONTENT_DATA = 1
 STALE_SENDER_EPOCH = 15
 FENCED = 17
-# Above every sequence number that the gateway has used.
-HIGH_SEQUENCE = 1 << 40
-
-
-def encode_write(server_id, volume_id, epoch, generation):
-    """Returns the frame that writes NEW_BLOCK to the volume's first block."""
-    metadata = (
-        # The header: chunk 0, no range to read and no layers to read.
-        struct.pack("<QQIIHHHH", epoch, volume_id, 0, generation, server_id, 0, 0, 0)
-        # The fragment: no seal, layer 0, and one extent with its checksum.
-        + struct.pack("<IQIH", 0, 0, 0, 1)
-        + struct.pack("<HHBIQ", 0, 1, CONTENT_DATA, generation, HIGH_SEQUENCE)
-        + struct.pack("<I", compute_crc32c(NEW_BLOCK))
-    )
-    return encode_request(METHOD_WRITE_BLOCKS, metadata, NEW_BLOCK)
-
-
-def send_write(cluster, server, **header_fields):
-    """Returns the error code of the server's reply."""
-    frame = encode_write(server["id"], **header_fields)
-    return call_as_role(cluster, server["address"], "client", frame)
 
 
 def test_write_with_an_older_epoch_or_generation_is_refused_and_changes_nothing(start_cluster):
@@ -68,7 +43,7 @@ def test_write_with_an_older_epoch_or_generation_is_refused_and_changes_nothing(
 
 def test_scrub_counts_the_replicas_that_missed_a_write(start_cluster):
     cluster = start_cluster(servers=3)
-    write_range(connect_nbd(cluster.create_and_attach_volume(MIB)), 0, b"o" * BLOCK_BYTES)
+    write_range(connect_nbd(cluster.create_and_attach_volume(MIB)), 0, OLD_BLOCK)
     cluster.wait_until_healthy()
     volume = cluster.query_json("volume", "info", "disk")
     fields = {"volume_id": volume["id"], "generation": volume["generation"]}

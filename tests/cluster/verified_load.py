@@ -4,17 +4,12 @@ import random
 import threading
 
 import nbd
-from dev_cluster import (
-    BLOCK_BYTES,
-    CHUNK_BYTES,
-    KIB,
-    SECTOR_BYTES,
-    TIMEOUT_SECONDS,
-    wait_until,
-)
+import pytest
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, KIB, SECTOR_BYTES, TIMEOUT_SECONDS, wait_until
 
 OLD_BLOCK = b"o" * BLOCK_BYTES
 NEW_BLOCK = b"n" * BLOCK_BYTES
+WORKER_COUNT = 6
 REQUEST_SIZES = [SECTOR_BYTES, 3 * SECTOR_BYTES, *[BLOCK_BYTES] * 4, 17 * KIB, 64 * KIB, 256 * KIB]
 
 
@@ -61,6 +56,13 @@ def write_range(handle, offset_bytes, data):
     assert is_completed(handle, cookie, TIMEOUT_SECONDS), f"write at offset={offset_bytes} hangs"
 
 
+def get_errno(function, *arguments):
+    """Returns the error number of an NBD call that must fail."""
+    with pytest.raises(nbd.Error) as raised:
+        function(*arguments)
+    return raised.value.errnum
+
+
 class VerifiedLoad:
     """Random reads, writes and discards of mixed sizes, some of which straddle chunks.
 
@@ -68,13 +70,13 @@ class VerifiedLoad:
     A worker stops at its first error.
     """
 
-    def __init__(self, uri, worker_count=6):
+    def __init__(self, uri):
         self.uri = uri
         self.size_bytes = connect_nbd(uri).get_size()
         self.contents = bytearray(self.size_bytes)
         # The (offset, data) of each worker's write that has not been acknowledged.
         self.unacknowledged_writes = {}
-        self.request_counts = [0] * worker_count
+        self.request_counts = [0] * WORKER_COUNT
         self.errors = []
         self.threads = []
         self.stop_event = threading.Event()
@@ -124,9 +126,13 @@ class VerifiedLoad:
 
     def stop_workers(self, allows_io_errors=False):
         self.request_stop()
-        wait_until(lambda: not any(t.is_alive() for t in self.threads), "the workers stop")
+        wait_until(
+            lambda: not any(thread.is_alive() for thread in self.threads), "the workers stop"
+        )
         errors, self.errors = self.errors, []
-        assert not [e for e in errors if not (allows_io_errors and isinstance(e, nbd.Error))]
+        assert not [
+            error for error in errors if not (allows_io_errors and isinstance(error, nbd.Error))
+        ]
 
     def verify_volume(self):
         """Reads everything. Each block of an unacknowledged write may be either old or new."""

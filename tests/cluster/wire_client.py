@@ -7,6 +7,7 @@ import socket
 import struct
 
 from dev_cluster import TIMEOUT_SECONDS
+from verified_load import NEW_BLOCK
 
 ROLES = ["client", "server", "admin", "monitor"]
 HANDSHAKE = struct.Struct("<4sHHQ")
@@ -19,6 +20,10 @@ FRAME_HEADER = struct.Struct("<HHQII")
 FRAME_REQUEST = 1
 FRAME_KEEPALIVE = 4
 SUCCESS = 0
+METHOD_WRITE_BLOCKS = 1
+CONTENT_DATA = 1
+# Above every sequence number that the gateway has used.
+HIGH_SEQUENCE = 1 << 40
 
 
 def compute_crc32c(data):
@@ -101,3 +106,22 @@ def call_as_role(cluster, address, role, frame):
     with WireClient(address) as client:
         assert client.authenticate_caller(read_credential(cluster, role))
         return client.send_request(frame)
+
+
+def encode_write(server_id, volume_id, epoch, generation):
+    """Returns the frame that writes NEW_BLOCK to the volume's first block."""
+    metadata = (
+        # The header: chunk 0, no range to read and no layers to read.
+        struct.pack("<QQIIHHHH", epoch, volume_id, 0, generation, server_id, 0, 0, 0)
+        # The fragment: no seal, layer 0, and one extent with its checksum.
+        + struct.pack("<IQIH", 0, 0, 0, 1)
+        + struct.pack("<HHBIQ", 0, 1, CONTENT_DATA, generation, HIGH_SEQUENCE)
+        + struct.pack("<I", compute_crc32c(NEW_BLOCK))
+    )
+    return encode_request(METHOD_WRITE_BLOCKS, metadata, NEW_BLOCK)
+
+
+def send_write(cluster, server, **header_fields):
+    """Returns the error code of the server's reply."""
+    frame = encode_write(server["id"], **header_fields)
+    return call_as_role(cluster, server["address"], "client", frame)

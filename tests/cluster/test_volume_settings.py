@@ -1,0 +1,51 @@
+"""Changes to the size and the limits of attached volumes."""
+
+import time
+
+from dev_cluster import BLOCK_BYTES, GIB, MIB
+from verified_load import NEW_BLOCK, connect_nbd, read_range, write_range
+
+VOLUME_BYTES = 32 * MIB
+
+
+def test_attached_volume_grows_and_never_shrinks(start_cluster, start_load):
+    cluster = start_cluster()
+    uri = cluster.create_and_attach_volume(VOLUME_BYTES)
+    cluster.kill_processes("gateway-1", "server-1")
+    cluster.start_processes("gateway-1")
+    load = start_load(uri)
+    cluster.run_kobalt("snapshot", "create", "disk@small")
+    cluster.run_kobalt("volume", "resize", "disk", "--size", "1G")
+    handle = connect_nbd(uri)
+    assert handle.get_size() == GIB
+    write_range(handle, GIB - BLOCK_BYTES, NEW_BLOCK)
+    assert (
+        read_range(handle, GIB - 2 * BLOCK_BYTES, 2 * BLOCK_BYTES) == bytes(BLOCK_BYTES) + NEW_BLOCK
+    )
+    refusal = cluster.run_refused("volume", "resize", "disk", "--size", "512M")
+    assert "cannot shrink" in refusal
+    load.finish_and_verify()
+
+    cluster.run_kobalt("volume", "detach", "disk")
+    cluster.run_kobalt("volume", "resize", "disk", "--size", "2G")
+    handle = connect_nbd(cluster.attach_volume("disk"))
+    assert (handle.get_size(), read_range(handle, GIB - BLOCK_BYTES, BLOCK_BYTES)) == (
+        2 * GIB,
+        NEW_BLOCK,
+    )
+    assert connect_nbd(cluster.attach_volume("disk@small")).get_size() == VOLUME_BYTES
+
+
+def test_limits_apply_to_an_attached_volume(start_cluster):
+    cluster = start_cluster(servers=3)
+    handle = connect_nbd(cluster.create_and_attach_volume(VOLUME_BYTES))
+    cluster.run_kobalt("volume", "limit", "disk", "--iops", "100")
+    volume = cluster.query_json("volume", "limit", "disk", "--bandwidth", "1M")
+    assert (volume["iops_limit"], volume["bandwidth_limit"]) == (100, MIB)
+    # Only lower bounds, which a slow machine cannot break: one second beyond the burst.
+    for request_count, size_bytes in ((121, BLOCK_BYTES), (13, MIB // 10 // 512 * 512 + 512)):
+        start_time = time.monotonic()
+        for _ in range(request_count):
+            read_range(handle, 0, size_bytes)
+        assert time.monotonic() - start_time >= 0.99
+    assert cluster.query_json("volume", "limit", "disk", "--iops=0")["iops_limit"] == 0
