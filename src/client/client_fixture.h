@@ -8,6 +8,7 @@
 #include "client/client.h"
 #include "client/fake_cluster.h"
 #include "protocol/layer_codec.h"
+#include "sim/test_support.h"
 
 namespace kobalt {
 
@@ -37,11 +38,7 @@ class ClientFixture : public testing::Test {
   /// Runs the simulation until the operation that `start` begins has completed.
   template <typename T, typename Function>
   Result<T> wait_for_result(Function start) {
-    std::optional<Result<T>> result;
-    start([&](Result<T> value) { result = std::move(value); });
-    KOBALT_CHECK(!result);
-    KOBALT_CHECK(scheduler.run_until([&] { return result.has_value(); }));
-    return std::move(*result);
+    return run_until_result<T>(scheduler, start);
   }
 
   std::unique_ptr<Volume> attach_volume() {

@@ -146,28 +146,21 @@ TEST_F(TailLatencyTest, BurstOfLargeWritesReachesEveryReplicaAndDoesNotDelayRead
 
 TEST_F(TailLatencyTest, BurstOfLargeReadsWaitsInTheClientAndIsNotHedged) {
   constexpr std::size_t kReadCount = 300;
-  const auto count_requests = [&] {
-    std::size_t count = 0;
-    for (const ServerId server_id : {1, 2, 3}) {
-      count += servers[server_id]->request_counts[kReadBlocks];
-    }
-    return count;
-  };
   for (const ServerId server_id : {1, 2, 3}) {
     servers[server_id]->disk_latency = 1ms;
   }
   scheduler.run_for(10ms);
-  const std::size_t initial_count = count_requests();
+  const std::size_t initial_count = count_requests(kReadBlocks);
   for (std::size_t index = 0; index < kReadCount; ++index) {
     volume->read_data(0, 1U << 20,
                       [&](const Result<Buffer>& data) { pending_count -= data ? 1 : 0; });
     ++pending_count;
   }
   scheduler.run_for(1ms);
-  EXPECT_LE(count_requests() - initial_count, 6) << "the window is two reads per server";
+  EXPECT_LE(count_requests(kReadBlocks) - initial_count, 6) << "the window is two reads per server";
   ASSERT_TRUE(scheduler.run_until([&] { return pending_count == 0; }));
   scheduler.run_for(1s);
-  EXPECT_LT(count_requests() - initial_count, 1.1 * kReadCount);
+  EXPECT_LT(count_requests(kReadBlocks) - initial_count, 1.1 * kReadCount);
 }
 
 TEST_F(TailLatencyTest, LargeReadsAreNotHedgedForTakingLongerThanSmallOnes) {

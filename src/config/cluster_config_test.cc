@@ -2,9 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include <filesystem>
-
 #include "config/text_file.h"
+#include "io/test_support.h"
 
 namespace kobalt {
 namespace {
@@ -29,10 +28,10 @@ TEST(ClusterConfigTest, LoadsFormattedConfigFromNonAsciiPath) {
                                .gateway_name = "gateway-1",
                                .is_tls_enabled = false,
                                .credential_directory = "/secrets"};
-  const std::string path = testing::TempDir() + fmt::format("配置-{}.toml", getpid());
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path("配置.toml");
   ASSERT_TRUE(write_text_file(path, format_cluster_config(expected)));
   const Result<ClusterConfig> config = load_cluster_config(path);
-  std::filesystem::remove(path);
   ASSERT_TRUE(config) << config.error().message;
   EXPECT_EQ(*config, expected);
 }

@@ -6,14 +6,13 @@
 #include <csignal>
 
 #include "config/text_file.h"
+#include "io/test_support.h"
 
 namespace kobalt {
 namespace {
 
 class ProcessTest : public testing::Test {
  protected:
-  void TearDown() override { std::filesystem::remove_all(directory); }
-
   pid_t spawn_sleep() {
     EXPECT_TRUE(spawn_process({"sleep", "60"}, log_path, pid_path));
     return get_process_status(pid_path).pid;
@@ -26,9 +25,9 @@ class ProcessTest : public testing::Test {
     return info;
   }
 
-  std::filesystem::path directory = testing::TempDir() + fmt::format("process-{}", getpid());
-  std::filesystem::path log_path = directory / "log";
-  std::filesystem::path pid_path = directory / "pid";
+  TemporaryDirectory directory;
+  std::filesystem::path log_path = directory.get_path("log");
+  std::filesystem::path pid_path = directory.get_path("pid");
 };
 
 TEST_F(ProcessTest, ReportsRunningPausedAndUnreapedProcess) {
@@ -62,7 +61,7 @@ TEST_F(ProcessTest, IgnoresProcessThatReusesPid) {
 }
 
 TEST_F(ProcessTest, NamesMissingProgram) {
-  const Result<void> result = spawn_process({directory / "absent"}, log_path, pid_path);
+  const Result<void> result = spawn_process({directory.get_path("absent")}, log_path, pid_path);
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, testing::HasSubstr("absent: No such file"));
 }

@@ -2,7 +2,8 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <unistd.h>
+
+#include "io/test_support.h"
 
 namespace kobalt {
 namespace {
@@ -89,8 +90,8 @@ TEST_F(DataVerifierTest, RejectsDataOfOtherBlockAndEveryChangedByte) {
 }
 
 TEST_F(DataVerifierTest, DetectsWriteLostBetweenRuns) {
-  const auto path =
-      std::filesystem::path(::testing::TempDir()) / fmt::format("stamps-{}", getpid());
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path("stamps");
   const Block old_data = complete_write();
   const Block new_data = complete_write();
   ASSERT_TRUE(verifier_.save_state(path));
@@ -99,7 +100,6 @@ TEST_F(DataVerifierTest, DetectsWriteLostBetweenRuns) {
   EXPECT_EQ(get_read_error(new_data), "");
   EXPECT_THAT(get_read_error(old_data), HasSubstr("stale"));
   EXPECT_FALSE(DataVerifier({.range_bytes = kBlockBytes}).load_state(path));
-  std::filesystem::remove(path);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "sim/simulated_process.h"
+#include "sim/test_support.h"
 
 namespace kobalt {
 namespace {
@@ -12,15 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 using testing::EndsWith;
 using testing::StartsWith;
-
-struct HttpPeer final : StreamHandler {
-  void handle_bytes(ByteSpan bytes) override { response += to_string_view(bytes); }
-  void handle_close(const Error& /*error*/) override { is_closed = true; }
-
-  std::unique_ptr<Stream> stream;
-  std::string response;
-  bool is_closed = false;
-};
 
 class HttpServerTest : public testing::Test {
  protected:
@@ -31,17 +23,16 @@ class HttpServerTest : public testing::Test {
     KOBALT_CHECK(server.listen(address));
   }
 
-  HttpPeer& send_request(std::string_view request) {
-    HttpPeer& peer = peers.emplace_back();
-    peer.stream = process.network->connect(address);
-    peer.stream->set_handler(peer);
+  RecordingPeer& send_request(std::string_view request) {
+    RecordingPeer& peer = peers.emplace_back();
+    peer.attach_stream(process.network->connect(address));
     peer.stream->send_bytes(to_byte_span(request));
     scheduler.run_for(50ms);
     return peer;
   }
 
   std::string fetch_response(std::string_view request_line, std::string_view host = "localhost") {
-    return send_request(fmt::format("{}\r\nhOsT: {}\r\n\r\n", request_line, host)).response;
+    return send_request(fmt::format("{}\r\nhOsT: {}\r\n\r\n", request_line, host)).received;
   }
 
   Scheduler scheduler{1};
@@ -50,7 +41,7 @@ class HttpServerTest : public testing::Test {
   std::string address = "127.0.0.1:80";
   HttpServer server{process.loop, *process.network};
   HttpServer::BodyCallback held_callback;
-  std::deque<HttpPeer> peers;
+  std::deque<RecordingPeer> peers;
 };
 
 TEST_F(HttpServerTest, AnswersOnlyGetAndHeadOfKnownPaths) {
@@ -79,25 +70,25 @@ TEST_F(HttpServerTest, AcceptsAnyHostOnOtherAddress) {
 }
 
 TEST_F(HttpServerTest, AnswersRequestThatArrivesInPieces) {
-  const HttpPeer& peer = send_request("GET /later HTTP/1.0\r\nHost: localhost\r\n\r");
+  const RecordingPeer& peer = send_request("GET /later HTTP/1.0\r\nHost: localhost\r\n\r");
   peer.stream->send_bytes(to_byte_span("\n"));
   scheduler.run_for(50ms);
   held_callback("late");
   scheduler.run_for(50ms);
-  EXPECT_THAT(peer.response, EndsWith("late"));
+  EXPECT_THAT(peer.received, EndsWith("late"));
 }
 
 TEST_F(HttpServerTest, ClosesOldestAndStalledConnections) {
-  const HttpPeer& oldest = send_request("GET /later HTTP/1.1\r\nHost: localhost\r\n\r\n");
+  const RecordingPeer& oldest = send_request("GET /later HTTP/1.1\r\nHost: localhost\r\n\r\n");
   while (peers.size() <= HttpServer::kMaxConnectionCount) {
-    EXPECT_FALSE(oldest.is_closed);
+    EXPECT_EQ(oldest.close_count, 0);
     send_request("GET");
   }
-  EXPECT_TRUE(oldest.is_closed);
+  EXPECT_EQ(oldest.close_count, 1);
   held_callback("late");
-  EXPECT_FALSE(peers.back().is_closed);
+  EXPECT_EQ(peers.back().close_count, 0);
   scheduler.run_for(HttpServer::kConnectionTimeout + 1s);
-  EXPECT_TRUE(peers.back().is_closed);
+  EXPECT_EQ(peers.back().close_count, 1);
 }
 
 }  // namespace

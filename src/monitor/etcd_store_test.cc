@@ -79,25 +79,26 @@ class EtcdStoreTest : public testing::Test {
 
   Result<RangePage> read_range(const KeyRange& range, std::size_t max_count) {
     return wait_for_result<RangePage>(
-        [&](auto done) { store->read_range(range, max_count, done); });
+        [&](auto callback) { store->read_range(range, max_count, callback); });
   }
 
   Result<TransactionOutcome> commit_transaction(const Transaction& transaction) {
     return wait_for_result<TransactionOutcome>(
-        [&](auto done) { store->commit_transaction(transaction, done); });
+        [&](auto callback) { store->commit_transaction(transaction, callback); });
   }
 
   /// Returns the content.
   Result<std::string> claim_log(std::unique_ptr<ChangeLog>& log) {
-    const auto head_value =
-        wait_for_result<std::string>([&](auto done) { context->layout.read_head(*store, done); });
+    const auto head_value = wait_for_result<std::string>(
+        [&](auto callback) { context->layout.read_head(*store, callback); });
     log = std::make_unique<ChangeLog>(*context, head_value.value(),
                                       [this](const Error& error) { complete_with_error(error); });
-    return wait_for_result<std::string>([&](auto done) { log->open_log(done); });
+    return wait_for_result<std::string>([&](auto callback) { log->open_log(callback); });
   }
 
   Result<void> append_bytes(ChangeLog& log, const std::string& bytes) {
-    return wait_for_result<void>([&](auto done) { log.append_bytes(bytes, [done] { done({}); }); });
+    return wait_for_result<void>(
+        [&](auto callback) { log.append_bytes(bytes, [callback] { callback({}); }); });
   }
 
   TemporaryDirectory directory;
@@ -124,13 +125,14 @@ TEST_F(EtcdStoreTest, SwapsOnlyExpectedValueAndPagesRanges) {
 
   const auto second = commit_transaction({"a", binary_value, {}, KeyRange{"b", "c"}});
   EXPECT_GT(second.value().revision, first->revision);
-  EXPECT_TRUE(
-      wait_for_result<void>([&](auto done) { store->compact_history(second->revision, done); }));
+  EXPECT_TRUE(wait_for_result<void>(
+      [&](auto callback) { store->compact_history(second->revision, callback); }));
   EXPECT_EQ(read_range({"b", "z"}, 2).value().entries.at(0).key, "c");
 }
 
 TEST_F(EtcdStoreTest, ReportsTheTextOfAnErrorReply) {
-  const auto result = wait_for_result<void>([&](auto done) { store->compact_history(1000, done); });
+  const auto result =
+      wait_for_result<void>([&](auto callback) { store->compact_history(1000, callback); });
   EXPECT_THAT(result.error().message, testing::HasSubstr("future revision"));
 }
 
@@ -140,8 +142,8 @@ TEST_F(EtcdStoreTest, ConnectsToIpv6AddressWithHexadecimalLetters) {
   }
   // The IPv4-mapped form of 127.0.0.1.
   const auto ipv6_store = EtcdStore::create(*loop, {"http://[::ffff:7f00:1]:" + port}).value();
-  EXPECT_TRUE(
-      wait_for_result<RangePage>([&](auto done) { ipv6_store->read_range({"a", "b"}, 1, done); }));
+  EXPECT_TRUE(wait_for_result<RangePage>(
+      [&](auto callback) { ipv6_store->read_range({"a", "b"}, 1, callback); }));
 }
 
 TEST_F(EtcdStoreTest, LogHoldsChangesBeyondRequestLimitAndFencesOldLeader) {
@@ -155,7 +157,7 @@ TEST_F(EtcdStoreTest, LogHoldsChangesBeyondRequestLimitAndFencesOldLeader) {
   EXPECT_EQ(append_bytes(*old_log, "").error().code, ErrorCode::kNotLeader);
 
   ASSERT_TRUE(wait_for_result<void>(
-      [&](auto done) { new_log->replace_content("snapshot", [done] { done({}); }); }));
+      [&](auto callback) { new_log->replace_content("snapshot", [callback] { callback({}); }); }));
   EXPECT_EQ(read_range(context->layout.get_page_range(0, 1000), 10).value().entries.size(), 1);
   EXPECT_EQ(claim_log(old_log).value(), "snapshot");
   EXPECT_EQ(append_bytes(*new_log, "late").error().code, ErrorCode::kNotLeader);
@@ -174,7 +176,8 @@ TEST_F(EtcdStoreTest, LoaderKeepsChangingTheHeadWhileItLoadsLargeCatalog) {
   ASSERT_TRUE(append_bytes(*log, encode_change(snapshot)));
   const std::string content = claim_log(log).value();
   const auto read_head = [&] {
-    return wait_for_result<std::string>([&](auto done) { context->layout.read_head(*store, done); })
+    return wait_for_result<std::string>(
+               [&](auto callback) { context->layout.read_head(*store, callback); })
         .value();
   };
   const std::string head_value = read_head();
@@ -182,9 +185,9 @@ TEST_F(EtcdStoreTest, LoaderKeepsChangingTheHeadWhileItLoadsLargeCatalog) {
   // Loading takes far longer than this timeout.
   std::optional<StateLoader> loader;
   options.election_timeout = 6ms;
-  const auto volume_count = wait_for_result<std::size_t>([&](auto done) {
-    loader.emplace(*context, *log, content, [done](const Result<ClusterState>& state) {
-      done(state.value().get_volumes().size());
+  const auto volume_count = wait_for_result<std::size_t>([&](auto callback) {
+    loader.emplace(*context, *log, content, [callback](const Result<ClusterState>& state) {
+      callback(state.value().get_volumes().size());
     });
   });
   EXPECT_EQ(volume_count.value(), kVolumeCount);

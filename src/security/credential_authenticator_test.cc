@@ -8,6 +8,7 @@
 #include "protocol/test_support.h"
 #include "security/key_exchange.h"
 #include "security/tls_stream.h"
+#include "sim/test_support.h"
 
 namespace kobalt {
 namespace {
@@ -18,14 +19,10 @@ using testing::HasSubstr;
 constexpr std::size_t kMaxUnverifiedCount = 200;
 
 /// An endpoint that records what it receives and can pass it on, altered, to another endpoint.
-struct RawPeer : StreamHandler {
-  void attach_stream(std::unique_ptr<Stream> new_stream) {
-    stream = std::move(new_stream);
-    stream->set_handler(*this);
-  }
+struct RawPeer : RecordingPeer {
   void handle_bytes(ByteSpan bytes) override {
     const std::size_t offset_bytes = received.size();
-    received += to_string_view(bytes);
+    RecordingPeer::handle_bytes(bytes);
     if (corrupted_offset >= offset_bytes && corrupted_offset < received.size()) {
       received[corrupted_offset] ^= 1;
     }
@@ -33,11 +30,7 @@ struct RawPeer : StreamHandler {
       destination->stream->send_bytes(to_byte_span(received).subspan(offset_bytes));
     }
   }
-  void handle_close(const Error& /*error*/) override { is_closed = true; }
 
-  std::unique_ptr<Stream> stream;
-  std::string received;
-  bool is_closed = false;
   RawPeer* destination = nullptr;
   std::size_t corrupted_offset = std::string::npos;
 };
@@ -74,19 +67,13 @@ class AuthenticationTest : public RpcTest, public testing::WithParamInterface<Se
   }
 
   Result<std::string> echo_data(RpcChannel& channel, const std::string& data) {
-    std::optional<Result<std::string>> result;
-    channel.send_request(kEchoMethod.id, {{}, Buffer::copy_from(to_byte_span(data))}, 30s,
-                         [&](Result<Message> reply) {
-                           result = reply.map([](const Message& message) {
-                             return std::string(to_string_view(message.data.get_span()));
-                           });
-                         });
-    KOBALT_CHECK(scheduler.run_until([&] { return result.has_value(); }, 60s));
-    return *result;
-  }
-
-  void run_for(Duration duration) {
-    scheduler.run_until([] { return false; }, duration);
+    const Result<Message> reply = run_until_result<Message>(scheduler, [&](auto callback) {
+      channel.send_request(kEchoMethod.id, {{}, Buffer::copy_from(to_byte_span(data))}, 30s,
+                           callback);
+    });
+    return reply.map([](const Message& message) {
+      return std::string(to_string_view(message.data.get_span()));
+    });
   }
 
   Authority authority = create_authority(kTestClusterId);
@@ -190,7 +177,7 @@ TEST_P(AuthenticationTest, RefusesRecordedConnection) {
   RawPeer peer;
   peer.attach_stream(client.network->connect("server:1"));
   peer.stream->send_bytes(to_byte_span(from_caller.received));
-  run_for(1s);
+  scheduler.run_for(1s);
   EXPECT_EQ(peer.received.size(), sizeof(Hello) + sizeof(Secret));
   EXPECT_EQ(request_count, 1U);
 }
@@ -201,7 +188,7 @@ TEST_P(AuthenticationTest, RefusesEveryChangeOfHelloOrProof) {
     from_caller.corrupted_offset = offset;
     RpcChannel channel(context, "client:2");
     EXPECT_FALSE(call_and_wait(channel, kEchoMethod)) << offset;
-    run_for(1s);  // The relay receives the rest of this connection.
+    scheduler.run_for(1s);  // The relay receives the rest of this connection.
   }
   EXPECT_EQ(request_count, 0U);
 }
@@ -230,13 +217,13 @@ TEST_P(AuthenticationTest, RotatesKeysAndClosesOnlyConnectionsOfRetiredVersion) 
   client_authenticator.replace_credential(issue_for_role(PeerRole::kClient));
   RpcChannel new_channel(context, "server:1");
   ASSERT_TRUE(call_and_wait(new_channel, kEchoMethod));
-  run_for(1s);
+  scheduler.run_for(1s);
   EXPECT_EQ(server.get_connection_count(), 2U);
 
   authority.root_secrets.erase(1);
   server_authenticator.replace_credential(issue_for_role(PeerRole::kServer));
   EXPECT_EQ(server.get_connection_count(), 1U);
-  run_for(1s);
+  scheduler.run_for(1s);
   EXPECT_TRUE(call_and_wait(old_channel, kEchoMethod));
   EXPECT_THAT(call_with_credential(old_credential), HasSubstr("key versions 2 to 2"));
 }
@@ -250,11 +237,12 @@ TEST_P(AuthenticationTest, ClosesOversizedHandshakeAtOnceAndStalledOneAfterTimeo
     peer->stream->send_bytes(hello);
   }
   oversized.stream->send_buffer(Buffer::allocate_zeroed(1 << 20));
-  run_for(1s);
+  scheduler.run_for(1s);
   EXPECT_EQ(server.get_connection_count(), 1U);
-  run_for(InboundConnection::kStallTimeout + InboundConnection::kLivenessInterval);
+  scheduler.run_for(InboundConnection::kStallTimeout + InboundConnection::kLivenessInterval);
   EXPECT_EQ(server.get_connection_count(), 0U);
-  EXPECT_TRUE(oversized.is_closed && stalled.is_closed);
+  EXPECT_EQ(oversized.close_count, 1);
+  EXPECT_EQ(stalled.close_count, 1);
 }
 
 TEST_P(AuthenticationTest, CountsBytesThatArriveTogetherWithInvalidHello) {
@@ -263,7 +251,7 @@ TEST_P(AuthenticationTest, CountsBytesThatArriveTogetherWithInvalidHello) {
     peer.attach_stream(client.network->connect("server:1"));
     peer.stream->send_buffer(Buffer::allocate_zeroed(4200));
   }
-  run_for(1s);
+  scheduler.run_for(1s);
   EXPECT_EQ(server.get_connection_count(), 0U);
 }
 
@@ -272,7 +260,7 @@ TEST_P(AuthenticationTest, BoundsUnverifiedConnectionsAndStillServes) {
   for (RawPeer& peer : peers) {
     peer.attach_stream(client.network->connect("server:1"));
   }
-  run_for(1s);
+  scheduler.run_for(1s);
   EXPECT_EQ(server.get_connection_count(), kMaxUnverifiedCount);
   EXPECT_EQ(call_with_credential(issue_for_role(PeerRole::kClient)), "no error");
 }

@@ -6,32 +6,17 @@
 #include <vector>
 
 #include "sim/simulated_process.h"
+#include "sim/test_support.h"
 
 namespace kobalt {
 namespace {
-
-struct RecordingPeer final : StreamHandler {
-  void attach_stream(std::unique_ptr<Stream> new_stream) {
-    stream = std::move(new_stream);
-    stream->set_handler(*this);
-  }
-  void handle_bytes(ByteSpan bytes) override {
-    received.insert(received.end(), bytes.begin(), bytes.end());
-  }
-  void handle_close(const Error& /*error*/) override { is_closed = true; }
-
-  std::unique_ptr<Stream> stream;
-  std::vector<std::byte> received;
-  bool is_closed = false;
-};
 
 class SimulatedNetworkTest : public testing::Test {
  protected:
   SimulatedNetworkTest() {
     network_.get_conditions().window_bytes = 1000;
-    std::ranges::generate(payload_, [this] {
-      return static_cast<std::byte>(scheduler_.get_random().generate_uint64());
-    });
+    std::ranges::generate(
+        payload_, [this] { return static_cast<char>(scheduler_.get_random().generate_uint64()); });
     listener_ = *server_process_.network->listen(
         "server:1",
         [this](std::unique_ptr<Stream> stream) { server_.attach_stream(std::move(stream)); });
@@ -40,7 +25,7 @@ class SimulatedNetworkTest : public testing::Test {
   }
 
   void send_payload(const RecordingPeer& sender) {
-    sender.stream->send_bytes(payload_);
+    sender.stream->send_bytes(to_byte_span(payload_));
     scheduler_.run_until_idle();
   }
 
@@ -51,7 +36,7 @@ class SimulatedNetworkTest : public testing::Test {
   std::unique_ptr<Listener> listener_;
   RecordingPeer client_;
   RecordingPeer server_;
-  std::vector<std::byte> payload_ = std::vector<std::byte>(10'000);
+  std::string payload_ = std::string(10'000, '\0');
 };
 
 TEST_F(SimulatedNetworkTest, AppliesBackpressureAndDeliversInOrder) {
@@ -79,16 +64,16 @@ TEST_F(SimulatedNetworkTest, ReportsPowerLossOnlyToPeerThatTransmits) {
   server_.stream.reset();
   network_.set_host_powered_off("server", false);
   scheduler_.run_until_idle();
-  EXPECT_FALSE(client_.is_closed);
+  EXPECT_EQ(client_.close_count, 0);
   send_payload(client_);
-  EXPECT_TRUE(client_.is_closed);
+  EXPECT_EQ(client_.close_count, 1);
 }
 
 TEST_F(SimulatedNetworkTest, ReportsResetToBothEnds) {
   network_.reset_connections("server");
   scheduler_.run_until_idle();
-  EXPECT_TRUE(client_.is_closed);
-  EXPECT_TRUE(server_.is_closed);
+  EXPECT_EQ(client_.close_count, 1);
+  EXPECT_EQ(server_.close_count, 1);
 }
 
 TEST_F(SimulatedNetworkTest, RefusesConnectionWithoutListener) {
@@ -96,7 +81,7 @@ TEST_F(SimulatedNetworkTest, RefusesConnectionWithoutListener) {
   RecordingPeer peer;
   peer.attach_stream(client_process_.network->connect("server:1"));
   scheduler_.run_until_idle();
-  EXPECT_TRUE(peer.is_closed);
+  EXPECT_EQ(peer.close_count, 1);
 }
 
 }  // namespace

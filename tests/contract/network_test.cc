@@ -4,30 +4,22 @@
 #include "base/random.h"
 #include "base/units.h"
 #include "environment.h"
+#include "sim/test_support.h"
 
 namespace kobalt {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// One end of a connection, which records its events.
-struct Endpoint final : StreamHandler {
-  void attach_stream(std::unique_ptr<Stream> new_stream) {
-    stream = std::move(new_stream);
-    stream->set_handler(*this);
-  }
+struct Endpoint final : RecordingPeer {
   void handle_bytes(ByteSpan bytes) override {
     EXPECT_EQ(close_count, 0);
     before_receive();
-    received += to_string_view(bytes);
+    RecordingPeer::handle_bytes(bytes);
   }
-  void handle_close(const Error& /*error*/) override { ++close_count; }
   void handle_drain() override { ++drain_count; }
 
-  std::unique_ptr<Stream> stream;
   std::function<void()> before_receive = [] {};
-  std::string received;
-  int close_count = 0;
   int drain_count = 0;
 };
 

@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "fuzz_target.h"
 #include "sim/simulated_disk.h"
+#include "sim/test_support.h"
 #include "storage/disk_store.h"
 #include "storage/layout.h"
 
@@ -30,37 +31,35 @@ class StoreProcess {
   static SimulatedDisk::Image build_image() {
     StoreProcess process({});
     DiskStore& store = *process.store_;
-    KOBALT_CHECK(
-        process.wait_for<void>([&](auto done) { store.format_disk({1, 1, 1}, std::move(done)); }));
-    KOBALT_CHECK(process.wait_for<void>(
-        [&](auto done) { store.write_owner_record("owner", std::move(done)); }));
-    KOBALT_CHECK(process.wait_for<void>(
-        [&](auto done) { store.seal_chunk(kPartitionId, {1, 0}, {1, 0}, 0, std::move(done)); }));
+    KOBALT_CHECK(process.wait_for_result<void>(
+        [&](auto callback) { store.format_disk({1, 1, 1}, std::move(callback)); }));
+    KOBALT_CHECK(process.wait_for_result<void>(
+        [&](auto callback) { store.write_owner_record("owner", std::move(callback)); }));
+    KOBALT_CHECK(process.wait_for_result<void>([&](auto callback) {
+      store.seal_chunk(kPartitionId, {1, 0}, {1, 0}, 0, std::move(callback));
+    }));
     for (std::uint64_t sequence = 1; sequence <= 24; ++sequence) {
       KOBALT_CHECK(process.write_blocks(sequence));
     }
     return process.disk_.take_snapshot();
   }
 
-  void exercise_store(bool expects_right_data) {
-    if (!wait_for<void>([&](auto done) { store_->open_disk(std::move(done)); })) {
+  void exercise_store(bool expects_correct_data) {
+    if (!wait_for_result<void>([&](auto callback) { store_->open_disk(std::move(callback)); })) {
       return;
     }
-    read_chunks(expects_right_data);
+    read_chunks(expects_correct_data);
     if (write_blocks(100)) {
-      read_chunks(expects_right_data);
+      read_chunks(expects_correct_data);
     }
-    static_cast<void>(
-        wait_for<void>([&](auto done) { store_->delete_volume(1, std::move(done)); }));
+    static_cast<void>(wait_for_result<void>(
+        [&](auto callback) { store_->delete_volume(1, std::move(callback)); }));
   }
 
  private:
   template <typename T>
-  Result<T> wait_for(absl::FunctionRef<void(Callback<T>)> start_operation) {
-    std::optional<Result<T>> result;
-    start_operation([&](Result<T> value) { result = std::move(value); });
-    KOBALT_CHECK(scheduler_.run_until([&] { return result.has_value(); }));
-    return *result;
+  Result<T> wait_for_result(absl::FunctionRef<void(Callback<T>)> start_operation) {
+    return run_until_result<T>(scheduler_, start_operation);
   }
 
   Result<void> write_blocks(std::uint64_t sequence) {
@@ -73,19 +72,19 @@ class StoreProcess {
     std::ranges::fill(fragment.data.get_span(), get_fill_byte(extent.version));
     compute_checksums(fragment);
     const ChunkKey key{1, static_cast<ChunkIndex>(sequence % kChunkCount)};
-    return wait_for<void>([&](auto done) {
+    return wait_for_result<void>([&](auto callback) {
       store_->merge_fragment(kPartitionId, key, fragment, SpacePolicy::kKeepReserve,
-                             std::move(done));
+                             std::move(callback));
     });
   }
 
-  void read_chunks(bool expects_right_data) {
+  void read_chunks(bool expects_correct_data) {
     for (ChunkIndex chunk_index = 0; chunk_index < kChunkCount; ++chunk_index) {
-      const auto fragment = wait_for<ChunkFragment>([&](auto done) {
+      const auto fragment = wait_for_result<ChunkFragment>([&](auto callback) {
         store_->read_fragment({1, chunk_index}, LayerSet(0), kWrittenRange, ReadMode::kWithData,
-                              std::move(done));
+                              std::move(callback));
       });
-      if (fragment && expects_right_data) {
+      if (fragment && expects_correct_data) {
         check_data(*fragment);
       }
     }

@@ -3,16 +3,9 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "sim/test_support.h"
 
 namespace kobalt {
-
-template <typename Value, typename Operation>
-Result<Value> DiskInspector::run_operation(Operation operation) {
-  std::optional<Result<Value>> outcome;
-  operation([&outcome](Result<Value> result) { outcome = std::move(result); });
-  KOBALT_CHECK(scheduler_.run_until([&] { return outcome.has_value(); }));
-  return std::move(*outcome);
-}
 
 DiskInspector::DiskInspector(const Parameters& parameters, SimulatedDisk::Image image)
     : partition_count_(parameters.monitor.partition_count),
@@ -21,18 +14,19 @@ DiskInspector::DiskInspector(const Parameters& parameters, SimulatedDisk::Image 
       store_(DiskStore::create(loop_, *device_, parameters.server.store,
                                [](const Error& /*error*/) {})) {
   disk_.restore_snapshot(std::move(image));
-  open_result_ = run_operation<void>([this](auto callback) { store_->open_disk(callback); });
+  open_result_ =
+      run_until_result<void>(scheduler_, [this](auto callback) { store_->open_disk(callback); });
 }
 
 Result<std::vector<std::vector<ChunkSummary>>> DiskInspector::list_chunks() {
   std::vector<PartitionId> partition_ids(partition_count_);
   std::iota(partition_ids.begin(), partition_ids.end(), 0);
-  return run_operation<std::vector<std::vector<ChunkSummary>>>(
-      [&](auto callback) { store_->list_chunks(partition_ids, callback); });
+  return run_until_result<std::vector<std::vector<ChunkSummary>>>(
+      scheduler_, [&](auto callback) { store_->list_chunks(partition_ids, callback); });
 }
 
 Result<ChunkFragment> DiskInspector::read_chunk(const ChunkKey& key) {
-  return run_operation<ChunkFragment>([&](auto callback) {
+  return run_until_result<ChunkFragment>(scheduler_, [&](auto callback) {
     LayerSet all_layers;
     all_layers.add_range({0, std::numeric_limits<LayerId>::max()});
     store_->read_fragment(key, all_layers, kWholeChunk, ReadMode::kWithData, callback);

@@ -26,9 +26,6 @@ class DiskInspector {
   Result<ChunkFragment> read_chunk(const ChunkKey& key);
 
  private:
-  template <typename Value, typename Operation>
-  Result<Value> run_operation(Operation operation);
-
   std::uint32_t partition_count_;
   Scheduler scheduler_{0};
   SimulatedDisk disk_;

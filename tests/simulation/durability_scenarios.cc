@@ -47,7 +47,7 @@ void start_wiped_replica_with_stale_one(Scheduler& scheduler) {
   const auto [holder, wiped, stale] = write_to_two_replicas(simulation);
   holder->crash_process();
   wiped->crash_process();
-  std::ranges::for_each(wiped->get_disks(), &SimulatedDisk::wipe_contents);
+  wiped->wipe_disks();
   wiped->start_process();
   stale->start_process();
   enqueue_cover(simulation, OperationKind::kRead);
@@ -64,7 +64,7 @@ void wipe_both_holders(Scheduler& scheduler) {
   const auto [first, second, stale] = write_to_two_replicas(simulation);
   for (ServerNode* server : {first, second}) {
     server->crash_process();
-    std::ranges::for_each(server->get_disks(), &SimulatedDisk::wipe_contents);
+    server->wipe_disks();
   }
   simulation.cluster.remove_faults();
   enqueue_cover(simulation, OperationKind::kRead);

@@ -12,7 +12,7 @@ namespace kobalt {
 /// Injects a random subset of the kinds of fault for as long as it exists. Two schedules in three
 /// take most of their subset from the kinds with one Faults::Focus.
 ///
-/// Some faults strike at random times. Others strike within microseconds of a message, and the
+/// Some faults occur at random times. Others occur within microseconds of a message, and the
 /// rarer its type has been, the more likely that is. This concentrates faults on epoch changes,
 /// registrations, seals and repairs, which uniformly distributed times would seldom hit.
 class FaultSchedule {

@@ -38,7 +38,7 @@ std::span<const Faults::Kind> Faults::list_kinds() {
       {"lose_client_requests", &Faults::lose_client_requests, kAttachments | kMoves | kRestarts},
       {"lose_control_requests", &Faults::lose_control_requests, kMoves | kRestarts},
       {"prevent_repair", &Faults::prevent_repair, kAttachments | kMoves | kRestarts},
-      {"disturb_etcd", &Faults::disturb_etcd},
+      {"inject_etcd_timeouts", &Faults::inject_etcd_timeouts},
       {"slow_disks", &Faults::slow_disks, kAttachments},
       {"fail_disk_operations", &Faults::fail_disk_operations, kRestarts},
       {"corrupt_disk", &Faults::corrupt_disk},

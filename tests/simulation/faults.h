@@ -33,7 +33,7 @@ class Faults {
 
   static std::span<const Kind> list_kinds();
 
-  /// The fault strikes `suggested_node` if that is not null and has a suitable role.
+  /// The fault affects `suggested_node` if that is not null and has a suitable role.
   void inject_fault(const Kind& kind, Node* suggested_node);
 
  private:
@@ -56,7 +56,7 @@ class Faults {
   void lose_client_requests();
   void lose_control_requests();
   void prevent_repair();
-  void disturb_etcd();
+  void inject_etcd_timeouts();
 
   // Disks.
   void slow_disks();

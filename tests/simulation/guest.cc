@@ -43,6 +43,12 @@ void Guest::enqueue_operation(const GuestOperation& operation) {
   schedule_submission();
 }
 
+void Guest::enqueue_cover(OperationKind kind) {
+  for (const GuestOperation& operation : test_volume_.cover_regions(kind)) {
+    enqueue_operation(operation);
+  }
+}
+
 void Guest::detach_volume() {
   if (!is_attached()) {
     return;

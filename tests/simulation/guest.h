@@ -40,6 +40,8 @@ class Guest {
 
   /// The operations start in order, once the volume is attached and the queue depth permits.
   void enqueue_operation(const GuestOperation& operation);
+  /// Enqueues operations that together cover every block in use.
+  void enqueue_cover(OperationKind kind);
   /// Detaches, while operations may still be pending.
   void detach_volume();
 
@@ -50,6 +52,7 @@ class Guest {
   /// Whether it was detached or fenced or failed to attach, and no operation is pending.
   [[nodiscard]] bool has_ended() const { return state_ == State::kEnded && pending_ids_.empty(); }
   [[nodiscard]] std::size_t get_backlog() const { return queue_.size() + pending_ids_.size(); }
+  [[nodiscard]] bool is_idle() const { return is_attached() && get_backlog() == 0; }
 
  private:
   enum class State : std::uint8_t { kAttaching, kAttached, kDetaching, kEnded };

@@ -109,9 +109,9 @@ int run_seeds(const Arguments& arguments, const char* program_path) {
       {arguments.seed_count * scenarios.size(), arguments.job_count, arguments.max_failure_count},
       run_index, print_replay_command);
   fmt::print("passed={} failed={} events={} simulated_seconds={} trace_hash={:016x}\n",
-             result.passed_count, result.failed_indexes.size(), result.total.event_count,
+             result.passed_count, result.failed_count, result.total.event_count,
              result.total.simulated_milliseconds / 1000, result.total.trace_hash);
-  return result.failed_indexes.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
+  return result.failed_count == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
 }  // namespace

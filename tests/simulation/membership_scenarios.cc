@@ -110,7 +110,7 @@ void drain_and_remove_server(Scheduler& scheduler) {
   simulation.cluster.request_membership(server.get_server_id(), proto::MEMBERSHIP_REMOVING);
   ServerNode& wiped = *shuffle_replicas(simulation)[0];
   wiped.lose_power();
-  std::ranges::for_each(wiped.get_disks(), &SimulatedDisk::wipe_contents);
+  wiped.wipe_disks();
   simulation.require_convergence();
 }
 

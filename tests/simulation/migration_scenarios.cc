@@ -26,11 +26,7 @@ class Migration {
   Migration(Scheduler& scheduler, const Parameters& parameters)
       : volume_("migrating", parameters.workload),
         simulation_(scheduler, add_gateways(parameters)) {
-    proto::CreateVolumeRequest request;
-    request.set_name(volume_.get_name());
-    request.set_size_bytes(size_bytes_);
-    request.set_request_token(simulation_.random.generate_uint64());
-    simulation_.cluster.get_operator().execute_request(kCreateVolume, request);
+    simulation_.cluster.get_operator().create_volume(volume_.get_name(), size_bytes_);
     start_guest(kSource, proto::ATTACH_EXCLUSIVE);
     wait_until_idle(kSource);
     start_guest(kDestination, proto::ATTACH_TURN);
@@ -65,14 +61,8 @@ class Migration {
     }
   }
 
-  void enqueue_cover(Side side, OperationKind kind) {
-    for (const GuestOperation& operation : volume_.cover_regions(kind)) {
-      find_guest(side)->enqueue_operation(operation);
-    }
-  }
-
   void cover_volume(Side side, OperationKind kind) {
-    enqueue_cover(side, kind);
+    find_guest(side)->enqueue_cover(kind);
     wait_until_idle(side);
     require_condition(find_guest(side) != nullptr, "the guest is still running");
   }
@@ -80,7 +70,7 @@ class Migration {
   void wait_until_idle(Side side) {
     simulation_.cluster.wait_until("the guest's operations have completed", [&] {
       const auto guest = find_guest(side);
-      return !guest || (guest->is_attached() && guest->get_backlog() == 0);
+      return !guest || guest->is_idle();
     });
   }
 
@@ -111,9 +101,7 @@ class Migration {
   }
 
   proto::VolumeInfo fetch_volume() {
-    proto::GetVolumeRequest request;
-    request.set_name(volume_.get_name());
-    return simulation_.cluster.get_operator().execute_request(kGetVolume, request);
+    return simulation_.cluster.get_operator().fetch_volume(volume_.get_name());
   }
 
  private:
@@ -144,14 +132,14 @@ void share_volume_under_load(Scheduler& scheduler) {
                       "neither side starves");
   }
   const auto detaching_side = scheduler.get_random().choose_value({kSource, kDestination});
-  const Side remainder = detaching_side == kSource ? kDestination : kSource;
+  const Side remaining_side = detaching_side == kSource ? kDestination : kSource;
   migration.find_guest(detaching_side)->detach_volume();
   migration.wait_until_idle(detaching_side);
-  migration.cover_volume(remainder, OperationKind::kWrite);
-  migration.cover_volume(remainder, OperationKind::kRead);
+  migration.cover_volume(remaining_side, OperationKind::kWrite);
+  migration.cover_volume(remaining_side, OperationKind::kRead);
   const proto::VolumeInfo info = migration.fetch_volume();
   require_condition(
-      info.holder() == migration.get_node(remainder).get_host() && info.sharer().empty(),
+      info.holder() == migration.get_node(remaining_side).get_host() && info.sharer().empty(),
       "the remaining side holds the volume alone");
 }
 
@@ -170,7 +158,7 @@ void isolate_migration_source(Scheduler& scheduler) {
   Migration migration(scheduler, generate_low_latency_parameters(scheduler, 4));
   Simulation& simulation = migration.get_simulation();
   migration.grow_to_final_size(kSource);
-  migration.enqueue_cover(kSource, OperationKind::kWrite);
+  migration.find_guest(kSource)->enqueue_cover(OperationKind::kWrite);
   const std::string& host = migration.get_node(kSource).get_host();
   scheduler.run_for(simulation.random.generate_duration({}, 2ms));
   // The writes keep arriving for a while, so that the destination usually reads them.
@@ -217,7 +205,7 @@ void migrate_under_faults(Scheduler& scheduler) {
     return std::ranges::count_if(std::array{kSource, kDestination}, [&](Side side) {
              migration.start_guest(side, proto::ATTACH_TURN);
              const auto guest = migration.find_guest(side);
-             return guest && guest->is_attached() && guest->get_backlog() == 0;
+             return guest && guest->is_idle();
            }) == 2;
   });
   for (const Side side : {kSource, kDestination}) {

@@ -101,7 +101,7 @@ void Faults::lose_requests_for(Node& node, MethodId method_id, double probabilit
       duration, lifetime_.guard([&node, method_id] { node.set_loss_probability(method_id, 0); }));
 }
 
-void Faults::disturb_etcd() {
+void Faults::inject_etcd_timeouts() {
   cluster_.get_etcd().set_timeout_probability(random_.choose_value({0.1, 0.5, 1.0}));
   schedule_action(generate_duration(), [this] { cluster_.get_etcd().set_timeout_probability(0); });
 }

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <utility>
 
 #include "protocol/monitor_channel.h"
+#include "protocol/monitor_methods.h"
+#include "sim/test_support.h"
 #include "simulation/node.h"
 #include "simulation/violation.h"
 
@@ -25,15 +26,28 @@ class OperatorNode final : public Node {
   /// Runs the simulation until the reply arrives. An error is a violation.
   template <typename Request, typename Reply>
   Reply execute_request(Method<Request, Reply> method, const Request& request = {}) {
-    std::optional<Result<Reply>> reply;
-    send_request(method, request, [&reply](Result<Reply> result) { reply = std::move(result); });
-    KOBALT_CHECK(
-        get_environment().scheduler.run_until([&] { return reply.has_value(); }, 2 * kTimeout));
-    if (!*reply) {
+    Result<Reply> reply = run_until_result<Reply>(get_environment().scheduler, [&](auto callback) {
+      send_request(method, request, callback);
+    });
+    if (!reply) {
       report_violation("the operator's request with method_id={} failed: {}", method.id,
-                       reply->error().message);
+                       reply.error().message);
     }
-    return std::move(**reply);
+    return std::move(*reply);
+  }
+
+  proto::VolumeInfo create_volume(const std::string& name, std::uint64_t size_bytes) {
+    proto::CreateVolumeRequest request;
+    request.set_name(name);
+    request.set_size_bytes(size_bytes);
+    request.set_request_token(get_loop().generate_random());
+    return execute_request(kCreateVolume, request);
+  }
+
+  proto::VolumeInfo fetch_volume(const std::string& name) {
+    proto::GetVolumeRequest request;
+    request.set_name(name);
+    return execute_request(kGetVolume, request);
   }
 
  private:

@@ -70,9 +70,7 @@ std::array<ServerNode*, kReplicaCount> shuffle_replicas(Simulation& simulation) 
 
 void enqueue_cover(Simulation& simulation, OperationKind kind) {
   const Workload::VolumeSlot& slot = get_first_volume(simulation);
-  for (const GuestOperation& operation : slot.volume.cover_regions(kind)) {
-    slot.current_guest.lock()->enqueue_operation(operation);
-  }
+  slot.current_guest.lock()->enqueue_cover(kind);
 }
 
 void establish_current_replicas(Simulation& simulation) {

@@ -29,6 +29,8 @@ void ServerNode::set_disk_conditions(const DiskConditions& conditions) {
   }
 }
 
+void ServerNode::wipe_disks() { std::ranges::for_each(disks_, &SimulatedDisk::wipe_contents); }
+
 void ServerNode::start_components(const RpcContext& context) {
   const Environment& environment = get_environment();
   ServerOptions options = environment.parameters.server;

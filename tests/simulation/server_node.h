@@ -21,6 +21,7 @@ class ServerNode final : public Node {
   void stop_cleanly();
   [[nodiscard]] bool is_stopping() const { return is_running() && is_stopping_; }
   void set_disk_conditions(const DiskConditions& conditions);
+  void wipe_disks();
 
  private:
   void start_components(const RpcContext& context) override;

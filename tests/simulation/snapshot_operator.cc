@@ -45,7 +45,7 @@ void SnapshotOperator::send_request(Method<Request, Reply> method, const Request
 void SnapshotOperator::start_action() {
   Random& random = simulation_.random;
   Workload::VolumeSlot& slot = choose_entry(random, simulation_.workload.get_volumes());
-  const std::size_t live_count = std::ranges::count(snapshots_, false, &Snapshot::is_condemned);
+  const std::size_t live_count = std::ranges::count(snapshots_, false, &Snapshot::is_deletion_sent);
   const double fraction = random.generate_fraction();
   poll_readiness(slot);
   if (snapshots_.empty() || (fraction < 0.3 && live_count < kMaxLiveSnapshots)) {
@@ -58,7 +58,7 @@ void SnapshotOperator::start_action() {
   } else if (fraction < 0.85) {
     spdlog::info("deleting {}", snapshot.checker.get_name());
     read_snapshot(snapshot);
-    snapshot.is_condemned = true;
+    snapshot.is_deletion_sent = true;
     send_request(kDeleteSnapshot, make_request(snapshot.checker.get_name()), [](const auto&) {});
   } else if (fraction < 0.95) {
     clone_snapshot(snapshot);
@@ -74,14 +74,14 @@ void SnapshotOperator::verify_snapshots() {
     if (std::ranges::none_of(list.snapshots(), [&](const proto::SnapshotInfo& info) {
           return snapshot.checker.get_name().ends_with("@" + info.name());
         })) {
-      if (snapshot.checker.is_ready() && !snapshot.is_condemned) {
+      if (snapshot.checker.is_ready() && !snapshot.is_deletion_sent) {
         report_violation("{} vanished", snapshot.checker.get_name());
       }
       continue;
     }
     simulation_.cluster.wait_until("the snapshot is ready and not being read", [&] {
       poll_readiness(snapshot.slot);
-      return snapshot.is_condemned || (snapshot.checker.is_ready() && !snapshot.is_being_read);
+      return snapshot.is_deletion_sent || (snapshot.checker.is_ready() && !snapshot.is_being_read);
     });
     read_snapshot(snapshot);
     simulation_.cluster.wait_until("the snapshot has been read",
@@ -94,7 +94,7 @@ void SnapshotOperator::roll_back_volume() {
     return;
   }
   const Snapshot& snapshot = choose_entry(simulation_.random, snapshots_);
-  if (snapshot.is_condemned || snapshot.checker.get_contents() == nullptr) {
+  if (snapshot.is_deletion_sent || snapshot.checker.get_contents() == nullptr) {
     return;
   }
   spdlog::info("rolling back to {}", snapshot.checker.get_name());
@@ -184,7 +184,7 @@ void SnapshotOperator::read_regions(Snapshot& snapshot, Volume& volume) {
         snapshot.is_being_read = false;
         if (result) {
           snapshot.checker.check_contents(*contents);
-        } else if (!(result.error().code == ErrorCode::kFenced && snapshot.is_condemned) &&
+        } else if (!(result.error().code == ErrorCode::kFenced && snapshot.is_deletion_sent) &&
                    !(result.error().code == ErrorCode::kCorrupted &&
                      simulation_.workload.get_statistics().is_corruption_possible)) {
           report_violation("a read of {} failed: {}", snapshot.checker.get_name(),

@@ -29,7 +29,7 @@ class SnapshotOperator {
     Workload::VolumeSlot& slot;
     SnapshotChecker checker;
     /// A deletion was sent, so the snapshot may be gone.
-    bool is_condemned = false;
+    bool is_deletion_sent = false;
     bool is_being_read = false;
   };
 

@@ -92,9 +92,9 @@ PoolResult run_in_workers(const PoolOptions& options,
       fmt::print(stderr, "violation: the worker was ended by SIG{}\n",
                  ::sigabbrev_np(WTERMSIG(status)));
     }
-    result.failed_indexes.push_back(state.current_index);
+    ++result.failed_count;
     failure_handler(state.current_index);
-    if (result.failed_indexes.size() >= options.max_failure_count) {
+    if (result.failed_count >= options.max_failure_count) {
       next_index = options.run_count;
     } else {
       start_worker(state);

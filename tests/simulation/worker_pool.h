@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <vector>
 
 namespace kobalt {
 
@@ -17,7 +16,7 @@ struct PoolResult {
   std::uint64_t passed_count = 0;
   /// Sums over the runs that passed, so they do not depend on the number of workers.
   RunResult total;
-  std::vector<std::uint64_t> failed_indexes;
+  std::size_t failed_count = 0;
 };
 
 struct PoolOptions {

@@ -53,11 +53,8 @@ void Workload::remove_faults() {
 
 Workload::VolumeSlot& Workload::create_volume(const WorkloadParameters& parameters) {
   const TestVolume volume(fmt::format("volume-{}", ++created_volume_count_), parameters);
-  proto::CreateVolumeRequest request;
-  request.set_name(volume.get_name());
-  request.set_size_bytes(volume.get_size_bytes());
-  request.set_request_token(random_.generate_uint64());
-  const proto::VolumeInfo info = cluster_.get_operator().execute_request(kCreateVolume, request);
+  const proto::VolumeInfo info =
+      cluster_.get_operator().create_volume(volume.get_name(), volume.get_size_bytes());
   return volumes_.emplace_back(volume, info.volume_id());
 }
 
@@ -68,9 +65,7 @@ void Workload::detach_volume(VolumeSlot& slot) {
     environment_.scheduler.run_until([&] { return guest->has_ended() || guest->is_attached(); });
     guest->detach_volume();
     environment_.scheduler.run_until([&] { return guest->has_ended(); });
-    proto::GetVolumeRequest request;
-    request.set_name(slot.volume.get_name());
-    return cluster_.get_operator().execute_request(kGetVolume, request).holder().empty();
+    return cluster_.get_operator().fetch_volume(slot.volume.get_name()).holder().empty();
   });
 }
 
@@ -94,7 +89,7 @@ void Workload::wait_until_idle() {
   cluster_.wait_until("every operation has completed", [this] {
     return std::ranges::all_of(clients_, [](const ClientNode& node) {
       return std::ranges::all_of(node.get_guests(), [](const auto& guest) {
-        return guest->has_ended() || (guest->is_attached() && guest->get_backlog() == 0);
+        return guest->has_ended() || guest->is_idle();
       });
     });
   });
@@ -109,9 +104,7 @@ std::uint64_t Workload::cover_volume(VolumeSlot& slot, OperationKind kind) {
       return false;
     }
     const std::uint64_t initial_failure_count = statistics_.failure_count;
-    for (const GuestOperation& operation : slot.volume.cover_regions(kind)) {
-      guest->enqueue_operation(operation);
-    }
+    guest->enqueue_cover(kind);
     const auto is_done = [&] { return guest->has_ended() || guest->get_backlog() == 0; };
     if (!environment_.scheduler.run_until(is_done)) {
       cluster_.wait_until("the operations that cover the volume complete", is_done);

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 
 #include "sim/simulated_disk.h"
+#include "sim/test_support.h"
 #include "storage/disk_store.h"
 
 namespace kobalt {
@@ -29,14 +29,9 @@ class StoreHarness {
   [[nodiscard]] const std::vector<ErrorCode>& get_failures() const { return process_->failures; }
   [[nodiscard]] int get_failure_count() const { return static_cast<int>(get_failures().size()); }
 
-  /// Calls `start(callback)` and runs the simulation until the callback has run.
   template <typename Value, typename Start>
   Result<Value> wait_for_result(Start start) {
-    std::optional<Result<Value>> result;
-    start([&result](Result<Value> value) { result = std::move(value); });
-    KOBALT_CHECK(!result.has_value());
-    KOBALT_CHECK(scheduler.run_until([&] { return result.has_value(); }));
-    return std::move(*result);
+    return run_until_result<Value>(scheduler, start);
   }
 
   /// These two restart the process first.
