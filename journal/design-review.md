@@ -77,3 +77,35 @@ with that table.
 The first batch changed headers that every file includes, and 128 files in all. Building and
 linting it took half an hour, during which other changes to those files waited. The header changes should have
 gone first and alone.
+
+# Second pass: the product code that the first read only in part
+
+A model that wrote none of it read all non-test code of `client`, `storage`, `io`, `placement`, `protocol`,
+`security` and `etcd`. Of the other directories it read the gateway's exports, server and connection, the
+monitor's etcd store, loader and election, `deploy/etcd_membership.cc`, and the lines added from 205b4fe to
+1139c41. The duplicate search showed only declarations and tables among its first 50 pairs; reading found
+everything below.
+
+| Finding | Now |
+|---|---|
+| Seven files split `HOST:PORT` or a URL themselves. An eighth looked for the suffix `:0`, so `attach --tcp IP:00` bound an arbitrary port and printed an unusable URI. | `base/host_port.h`. `test_unusable_tcp_address_leaves_the_volume_detached` fails without the fix. |
+| Four walks over the blocks of a fragment, two of them classes named `FragmentCursor`, and three copies of appending a block to its extents | `base/fragment_blocks.h` |
+| Twice each: encoding a disk position, the overlap of byte ranges, selecting responsive replicas, building a map request, the path of an export's file | One function each |
+| `io/socket_address.cc` also created sockets and chose their options. | `io/socket_factory.cc` |
+| `CredentialDirectory` built a part of etcd's command line. | `deploy/etcd_arguments.cc` |
+| `kAsking...`, `has_room_for`, `is_overlay_stuck`, `continue_in`, `continue_with`, `copy_rest` and others | `kQuerying...`, `has_capacity`, `is_overlay_unflushable`, `transfer_acknowledgements`, `make_continuation`, `copy_remaining_pieces` |
+
+Thirty simulations (ten seeds of three random scenarios) had the same debug logs and trace hashes before and
+after. Timing `disk-store-bench --size 256mb FILE load` on the busy machine decided nothing: in eleven
+alternating runs the engine took 2.4 to 4.3 us per 4 KiB write before (median 2.9) and 2.2 to 4.1 us after
+(median 3.5). Under cachegrind the benchmark ran 5.26, 5.29 and 5.32 billion instructions before, and 5.28,
+5.30 and 5.30 billion after. The client's read path was not measured.
+
+| Left as it is | Reason |
+|---|---|
+| `Membership::has_quorum` and `PartitionRow::has_quorum` both state rule R5. | The client's works on bit masks for every reply, and carries a mutation. The monitor's takes a predicate. |
+| The wire decoder and `validate_fragment` both check the order of extents. | One checks while it parses untrusted bytes. The other also guards fragments that the server builds. |
+| `ObjectPool`, `RequestTable` and `DiskRing` each keep a free list. | Their handles are a pointer, an id on the wire and a ring's user data. |
+| `nbd::transfer_bytes` resembles `fill_from_input`, and `RecordReader::read_value` resembles `ByteReader::read_fixed`. | Four or five lines each. `read_fixed` refuses structures on purpose. |
+| Only tests and fuzzers call `get_connection_count` of the NBD and RPC servers. | They detect leaked connections with it. |
+| Only the simulator, tests and benchmarks call four methods of `Random`. | A second generator class would be longer. |

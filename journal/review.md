@@ -119,3 +119,18 @@ volume without authentication, and connections would have to move between thread
 port for one volume. On a Unix socket the gateway knows that a client has closed its connection before it
 reconnects; over TCP the old connection's writes may arrive later. So a volume has one TCP connection at a
 time.
+
+# Third review: the changes after the second
+
+From f14d1b8 to 1f5c947, no NBD message, etcd request, io_uring call or OpenSSL call changed in `src/gateway`,
+`src/io`, `src/etcd` or `src/security`, so those texts were not opened again. Two uses of sockets did:
+
+| Change | Checked against | Result |
+|---|---|---|
+| One `recv` per connection and iteration | The flags with which streams are registered | They are level-triggered, so unread bytes are reported again. |
+| `SO_LINGER` with a time of 0 on outgoing sockets | `socket(7)` of man-pages 6.03, an excerpt of Linux's `tcp_close`, and the experiment below | The page does not describe the abort, and says that a socket always lingers at exit. Linux aborts in both cases. Unix sockets accept the option. |
+
+A sender on loopback queued 3,910,656 bytes for a receiver that was not reading, and then closed the socket or
+got `SIGKILL`. Without the option the receiver read them all. With it, it read the 113,152 bytes in its own
+buffer and then got `ECONNRESET`. An abort therefore stops retransmissions, but a paused peer still executes
+the requests that it had received. The comment in `socket_stream.cc` implied otherwise, and now says so.
