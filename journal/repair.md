@@ -165,6 +165,18 @@ mixed runs. The maximum would also limit a rebuild without guests.
 | `6/kill/mixed` | New | 11.5, 12.1, 12.9 | 263, 211, 257 |
 | | Trial | 5.5, 7.5, 5.5 | 161, 167, 171 |
 
+The chosen version is that trial, with the lower maximum only in windows that have guest operations. Three
+more alternating runs each, at equal loads within 10%:
+
+| Case | Version | Worst second's p99, ms | Rebuild, MB/s per survivor |
+|---|---|---|---|
+| `6/kill/4k` | New | 7.2, 5.4, 4.9 | 141, 230, 225 |
+| | Chosen | 3.7, 3.7, 4.0 | 181, 179, 138 |
+| `6/kill/mixed` | New | 7.6, 9.4, 11.5 | 272, 268, 236 |
+| | Chosen | 5.4, 5.0, 7.7 | 165, 161, 164 |
+| `6/second-failure/mixed` | New | 23.6, 19.4, 50.3 | |
+| | Chosen | 24.1, 11.0, 13.4 | |
+
 ## Mistakes in measuring
 
 - Running two clusters at once, to save time, probably caused three misses: `6/slow/4k` had a p99 of

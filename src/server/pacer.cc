@@ -28,7 +28,7 @@ constexpr double kMinShareOfGuestBytes = 0.125;
 /// The unused time that may be spent in one burst. A busy event loop takes this long per iteration.
 constexpr Duration kMaxBurst = 2ms;
 /// Bounds the time that one iteration of the event loop spends on background work.
-constexpr std::size_t kMaxBlocksPerIteration = 128;
+constexpr std::size_t kMaxBlocksPerIteration = 64;
 constexpr std::uint64_t kPeerCostFactor = 2;
 
 std::uint64_t get_cost_per_block(Urgency urgency) { return urgency == Urgency::kUrgent ? 1 : 3; }
@@ -83,8 +83,10 @@ void RateController::close_window(TimePoint now) {
     rate *= window.slow_operation_count == 0 ? kFastIncreaseFactor : kIncreaseFactor;
   }
   const double guest_rate = static_cast<double>(window.guest_bytes) / seconds;
-  bytes_per_second_ = std::clamp(std::max(rate, kMinShareOfGuestBytes * guest_rate),
-                                 kMinBytesPerSecond, kMaxBytesPerSecond);
+  const double max_rate =
+      window.operation_count == 0 ? kMaxBytesPerSecond : kMaxBytesPerSecondUnderLoad;
+  bytes_per_second_ =
+      std::clamp(std::max(rate, kMinShareOfGuestBytes * guest_rate), kMinBytesPerSecond, max_rate);
 }
 
 void Pacer::submit_work(Urgency urgency, std::size_t block_count, Task task) {

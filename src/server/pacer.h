@@ -25,6 +25,9 @@ class RateController {
   static constexpr double kMinBytesPerSecond = 8 << 20;
   static constexpr double kInitialBytesPerSecond = 16 << 20;
   static constexpr double kMaxBytesPerSecond = 2047 << 20;
+  /// The maximum while guests are served. Their latency is measured from the decoding of a request,
+  /// so it omits the time in the sockets, and understates the delay of a saturated event loop.
+  static constexpr double kMaxBytesPerSecondUnderLoad = 320 << 20;
 
   void record_guest_operation(TimePoint now, Duration latency, std::size_t size_bytes);
   /// Records an admitted piece of background work.

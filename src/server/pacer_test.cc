@@ -32,7 +32,16 @@ class RateControllerTest : public testing::Test {
 
 TEST_F(RateControllerTest, RareSlowOperationsLeaveTheMaximumRate) {
   run_work(4s, 50);
+  EXPECT_EQ(controller.get_bytes_per_second(), RateController::kMaxBytesPerSecondUnderLoad);
+}
+
+TEST_F(RateControllerTest, MaximumRateIsHigherUntilGuestOperationsArrive) {
+  for (const TimePoint end_time = now + 4s; now < end_time; now += 1ms) {
+    controller.record_work(now, static_cast<std::size_t>(controller.get_bytes_per_second() / 1000));
+  }
   EXPECT_EQ(controller.get_bytes_per_second(), RateController::kMaxBytesPerSecond);
+  run_work(100ms, 50);
+  EXPECT_EQ(controller.get_bytes_per_second(), RateController::kMaxBytesPerSecondUnderLoad);
 }
 
 TEST_F(RateControllerTest, SlowGuestsLowerTheRateToTheFloorWithinOneSecond) {
