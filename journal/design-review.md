@@ -109,3 +109,41 @@ alternating runs the engine took 2.4 to 4.3 us per 4 KiB write before (median 2.
 | `nbd::transfer_bytes` resembles `fill_from_input`, and `RecordReader::read_value` resembles `ByteReader::read_fixed`. | Four or five lines each. `read_fixed` refuses structures on purpose. |
 | Only tests and fuzzers call `get_connection_count` of the NBD and RPC servers. | They detect leaked connections with it. |
 | Only the simulator, tests and benchmarks call four methods of `Random`. | A second generator class would be longer. |
+
+## Second pass: tests, benchmarks and scripts
+
+Read in full, apart from the include lines: `bench/`, `src/sim`, `tests/`, `scripts/` and every `*_test.cc`.
+Not read: the fixtures and fakes in `src/client` and `src/monitor`, and the unit tests and harness checks that
+were added while the review ran. The duplicate search reported none of the copies below.
+
+| Logic | Copies | Now |
+|---|---|---|
+| Running a simulation until a callback has its result | Six. Four did not check that the callback runs after the call. | `run_until_result` in `sim/test_support.h` |
+| A stream handler that records what it receives | Four | `RecordingPeer`, in the same header |
+| Temporary paths made from the pid | Three, beside `TemporaryDirectory` | That class |
+| Simulator: creating and fetching a volume, covering it, an idle guest, wiping a server | Two or three each | `OperatorNode`, `Guest`, `ServerNode` |
+| Cluster tests: a refused command, a failed NBD call, a start that reports an error, waiting for an error of `status`, the flags of `dev up` | Two to more than ten each | `dev_cluster.py`, `verified_load.py` |
+| Benchmarks: killing a server and awaiting its exit, JSON queries, creating and attaching a volume, `--bin-directory`, polling, exiting on an error, the p99 limit | Two to six each | `cluster.py`, `control.py`, `figure.py` |
+
+Several of these already had a shared helper, which the copies did not use.
+
+- **Dependencies.** Two cluster test modules imported a third as a library. That code is in `wire_client.py`.
+- **Files with several jobs.** The simulator's `process_faults.cc` also held the faults of membership and
+  attachments. `test_maintenance.py` also tested volume settings and an unknown disk format. The benchmarks read
+  process statistics in three files with other jobs, and now in `process_usage.py`.
+- **Unused.** Four parameters that no caller passed, and a list of failed runs of which only the size was read.
+- **Names.** `is_condemned`, `disturb_etcd`, `done`, and about twenty functions of the fault harness without a
+  noun, such as `kill_some` and `start`.
+- **Not found.** A test that asserts nothing, or a sleep in place of a condition. The sleeps that exist are
+  polling intervals, or the durations of faults and measurements.
+
+The simulator's trace hashes were equal before and after, over 500 random seeds and three seeds of each directed
+scenario.
+
+| Left as it is | Reason |
+|---|---|
+| The failure and scale benchmarks each format a `Figure`, and two benchmarks each format a range. | The layouts differ: prose lines against table cells. |
+| The benchmarks and the cluster tests each create a network namespace and read `/proc`. | As with the command line above: one raises errors for a user, the other asserts. |
+| `bench/tls` has `--repeats` and the others `--repetitions`; `bench/migration` has `--json` for `--output`. | The published figures cite the benchmarks' command lines, so none was changed. |
+| `DeviceCounters` in the store's benchmark equals the simulated disk's `DiskCounters`. | Five fields are no logic, and the benchmark does not link `sim`. |
+| Some fixtures end their protected members in an underscore, and others do not. | Each file is consistent. |
