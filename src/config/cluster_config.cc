@@ -86,6 +86,13 @@ Result<std::vector<std::string>> parse_addresses(const toml::node& node, std::st
   return addresses;
 }
 
+Result<std::vector<std::string>> parse_etcd_endpoints(const toml::node& node, bool is_tls_enabled) {
+  return parse_addresses(node, is_tls_enabled ? "https://" : "http://").map_error([](Error error) {
+    error.message += "; the scheme is http with `tls = false`, and otherwise https";
+    return error;
+  });
+}
+
 template <typename T>
 Result<void> assign_value(T& field, Result<T> value) {
   return std::move(value).map([&](T parsed) { field = std::move(parsed); });
@@ -99,8 +106,7 @@ Result<void> apply_setting(ClusterConfig& config, std::string_view key, const to
     return assign_value(config.monitor_addresses, parse_addresses(node, ""));
   }
   if (key == "etcd_endpoints") {
-    return assign_value(config.etcd_endpoints,
-                        parse_addresses(node, config.is_tls_enabled ? "https://" : "http://"));
+    return assign_value(config.etcd_endpoints, parse_etcd_endpoints(node, config.is_tls_enabled));
   }
   if (key == "partition_count") {
     return assign_value(config.partition_count, parse_partition_count(node));

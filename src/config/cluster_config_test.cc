@@ -59,6 +59,11 @@ TEST(ClusterConfigTest, RefusesUnknownKeyOrInvalidValueWithItsLine) {
   }
 }
 
+TEST(ClusterConfigTest, NamesTlsAsTheCauseOfAWrongEtcdScheme) {
+  EXPECT_THAT(get_parse_error(std::string(kRequiredKeys) + R"(etcd_endpoints = ["http://b:2379"])"),
+              HasSubstr("tls = false"));
+}
+
 TEST(ClusterConfigTest, NamesMissingKey) {
   EXPECT_THAT(get_parse_error("cluster_id = \"1\""), HasSubstr("monitor_addresses is missing"));
 }
