@@ -1,7 +1,10 @@
 #include "cli/session.h"
 
+#include <fmt/format.h>
+
 #include <utility>
 
+#include "base/units.h"
 #include "placement/map_history.h"
 #include "protocol/monitor_methods.h"
 
@@ -30,6 +33,11 @@ Result<ClusterMap> Session::fetch_map() {
 
 Result<proto::VolumeInfo> Session::fetch_volume(const std::string& name) {
   return call_monitor(kGetVolume, make_request<proto::GetVolumeRequest>(name));
+}
+
+void Session::print_wait_notice() const {
+  fmt::print(stderr, "Waiting up to {} for a reply from the monitors at {}\n",
+             format_duration(kMonitorTimeout), fmt::join(config_.monitor_addresses, ", "));
 }
 
 Error Session::explain_monitor_error(Error error) {

@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "config/cluster_config.h"
 #include "io/linux_event_loop.h"
+#include "io/timer.h"
 #include "placement/cluster_map.h"
 #include "protocol/gateway_methods.h"
 #include "protocol/monitor_channel.h"
@@ -48,9 +49,18 @@ class Session {
     return request;
   }
 
+  /// Waits for up to kMonitorTimeout, and says so on standard error if the reply is late.
+  template <typename Request, typename Reply>
+  Result<Reply> call_monitor(Method<Request, Reply> method, const Request& request) {
+    Timer notice_timer(get_loop());
+    notice_timer.start(kNoticeDelay, [this] { print_wait_notice(); });
+    return call_monitor(method, request, kMonitorTimeout);
+  }
+
+  /// Prints nothing, for callers that show their own progress.
   template <typename Request, typename Reply>
   Result<Reply> call_monitor(Method<Request, Reply> method, const Request& request,
-                             Duration timeout = kMonitorTimeout) {
+                             Duration timeout) {
     return call_method(monitors_, method, request, timeout).map_error(explain_monitor_error);
   }
 
@@ -66,6 +76,8 @@ class Session {
   Result<proto::VolumeInfo> fetch_volume(const std::string& name);
 
  private:
+  static constexpr Duration kNoticeDelay = std::chrono::seconds(2);
+
   template <typename Channel, typename Request, typename Reply>
   Result<Reply> call_method(Channel& channel, Method<Request, Reply> method, const Request& request,
                             Duration timeout) {
@@ -74,6 +86,7 @@ class Session {
     });
   }
 
+  void print_wait_notice() const;
   static Error explain_monitor_error(Error error);
 
   ClusterConfig config_;
