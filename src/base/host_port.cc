@@ -32,4 +32,9 @@ std::string replace_port(std::string_view address, int port) {
   return fmt::format("{}:{}", address.substr(0, address.rfind(':')), port);
 }
 
+std::string format_host_port(std::string_view host, std::uint32_t port) {
+  const bool needs_brackets = host.find(':') != std::string_view::npos && !host.starts_with('[');
+  return needs_brackets ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
+}
+
 }  // namespace kobalt

@@ -24,4 +24,7 @@ struct HostPort {
 /// `address` is an address or a URL that ends with a port.
 [[nodiscard]] std::string replace_port(std::string_view address, int port);
 
+/// Returns "HOST:PORT". An IPv6 `host` gets brackets unless it has them.
+[[nodiscard]] std::string format_host_port(std::string_view host, std::uint32_t port);
+
 }  // namespace kobalt

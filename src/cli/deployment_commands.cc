@@ -1,5 +1,6 @@
 #include <set>
 
+#include "base/host_port.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "deploy/invitation.h"
@@ -38,14 +39,14 @@ Result<void> initialize_cluster(const GlobalOptions& global, const InitOptions& 
   ClusterConfig config = options.config;
   config.cluster_id = generate_cluster_id();
   for (const std::string& host : hosts) {
-    config.monitor_addresses.push_back(fmt::format("{}:{}", host, options.monitor_port));
-    if (!resolve_address(config.monitor_addresses.back(), NameLookup::kForbidden)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "--monitor {} is not an IP address such as 192.0.2.1 or [2001:db8::1]",
-                        host);
+    config.monitor_addresses.push_back(format_host_port(host, options.monitor_port));
+    if (!resolve_advertised_address(config.monitor_addresses.back(), NameLookup::kForbidden)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "--monitor {} is not a machine's IP address, such as 192.0.2.1 or [2001:db8::1]", host);
     }
-    config.etcd_endpoints.push_back(fmt::format(
-        "{}://{}:{}", config.is_tls_enabled ? "https" : "http", host, options.etcd_port));
+    config.etcd_endpoints.push_back(fmt::format("{}://{}", config.is_tls_enabled ? "https" : "http",
+                                                format_host_port(host, options.etcd_port)));
   }
   return save_cluster_config(config, path)
       .and_then([](const ClusterConfig& saved) {

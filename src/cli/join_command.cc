@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/host_port.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/polling.h"
@@ -74,7 +75,7 @@ class Joiner {
       return make_error(ErrorCode::kInvalidArgument, "a {} needs --address",
                         get_role_name(invitation_.role));
     }
-    return resolve_address(address, NameLookup::kForbidden)
+    return resolve_advertised_address(address, NameLookup::kForbidden)
         .and_then([&](const SocketAddress&) {
           return SocketNetwork(loop_).listen(address, [](std::unique_ptr<Stream>) {});
         })
@@ -88,7 +89,8 @@ class Joiner {
   Result<Services> set_up_monitor() {
     const std::vector<std::string>& addresses = invitation_.config.monitor_addresses;
     const auto address = std::ranges::find_if(addresses, [this](const std::string& candidate) {
-      return candidate.starts_with(options_.ip_address + ":");
+      const std::optional<HostPort> monitor = parse_host_port(candidate);
+      return monitor && candidate == format_host_port(options_.ip_address, monitor->port);
     });
     const auto index = static_cast<std::size_t>(address - addresses.begin());
     if (address == addresses.end() || index >= invitation_.config.etcd_endpoints.size()) {
@@ -135,7 +137,7 @@ class Joiner {
       return make_error(ErrorCode::kInvalidArgument, "a server needs at least one --disk");
     }
     const auto get_unit_name = [](std::uint32_t id) { return fmt::format("kobalt-server@{}", id); };
-    const std::string address = fmt::format("{}:{}", options_.ip_address, options_.port);
+    const std::string address = format_host_port(options_.ip_address, options_.port);
     std::vector<std::string> arguments{"--address=" + address};
     for (const std::string& path : options_.disk_paths) {
       arguments.push_back("--disk=" + std::filesystem::absolute(path).lexically_normal().string());

@@ -49,6 +49,15 @@ Result<SocketAddress> resolve_host(const std::string& host, const std::string& p
   return copy_address(owner->ai_addr, owner->ai_addrlen);
 }
 
+bool is_wildcard(const SocketAddress& address) {
+  const sockaddr* pointer = address.get_pointer();
+  if (pointer->sa_family == AF_INET) {
+    return reinterpret_cast<const sockaddr_in*>(pointer)->sin_addr.s_addr == INADDR_ANY;
+  }
+  return pointer->sa_family == AF_INET6 &&
+         IN6_IS_ADDR_UNSPECIFIED(&reinterpret_cast<const sockaddr_in6*>(pointer)->sin6_addr);
+}
+
 }  // namespace
 
 Result<SocketAddress> resolve_address(const std::string& address, NameLookup lookup) {
@@ -61,6 +70,15 @@ Result<SocketAddress> resolve_address(const std::string& address, NameLookup loo
                       "invalid address \"{}\": expected HOST:PORT or unix:PATH", address);
   }
   return resolve_host(parsed->host, std::to_string(parsed->port), lookup);
+}
+
+Result<SocketAddress> resolve_advertised_address(const std::string& address, NameLookup lookup) {
+  Result<SocketAddress> resolved = resolve_address(address, lookup);
+  if (resolved && is_wildcard(*resolved)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "other machines cannot connect to the wildcard address {}", address);
+  }
+  return resolved;
 }
 
 }  // namespace kobalt

@@ -32,4 +32,8 @@ enum class NameLookup : std::uint8_t {
 /// Converts "HOST:PORT", "[IPV6]:PORT" or "unix:PATH". Thread-safe.
 Result<SocketAddress> resolve_address(const std::string& address, NameLookup lookup);
 
+/// Like resolve_address, for an address that other machines will connect to. Fails with
+/// kInvalidArgument for 0.0.0.0 and [::], which would lead each of them to itself.
+Result<SocketAddress> resolve_advertised_address(const std::string& address, NameLookup lookup);
+
 }  // namespace kobalt

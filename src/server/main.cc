@@ -9,6 +9,7 @@
 #include "io/daemon.h"
 #include "io/file_block_device.h"
 #include "io/linux_event_loop.h"
+#include "io/socket_address.h"
 #include "io/throttled_block_device.h"
 #include "metrics/metrics_endpoint.h"
 #include "security/cluster_runtime.h"
@@ -88,6 +89,11 @@ Result<void> run_server(Arguments arguments) {
   const Result<std::uint64_t> index_cache_bytes = parse_size(arguments.index_cache);
   if (!index_cache_bytes) {
     return forward_error(index_cache_bytes);
+  }
+  if (const auto address =
+          resolve_advertised_address(arguments.options.address, NameLookup::kAllowed);
+      !address) {
+    return forward_error(address);
   }
   const auto runtime = ClusterRuntime::create(*config, {PeerRole::kServer});
   if (!runtime) {

@@ -234,6 +234,43 @@ def test_join_replaces_dead_monitors_and_keeps_the_catalog(deployment):
     assert [volume["name"] for volume in deployment.query_json("volume", "list")] == expected_names
 
 
+@pytest.mark.parametrize("host", ["0.0.0.0", "[::]"])
+def test_wildcard_address_is_refused(deployment, host):
+    process = deployment.run_kobalt("admin", "cluster", "init", f"--monitor={host}", check=False)
+    assert "is not a machine's IP address" in process.stderr
+
+    deployment.initialize_cluster(monitor_count=1)
+    arguments = ("--host=host-1", f"--disk={create_disk(deployment.directory / 'disk')}")
+    expected = f"wildcard address {host}:7401"
+    process = deployment.join_machine(
+        "refused", "server", f"--address={host}", *arguments, check=False
+    )
+    assert expected in process.stderr
+
+    command = (
+        BIN_DIRECTORY / "kobalt-server",
+        "--config",
+        deployment.directory / "admin/kobalt.toml",
+    )
+    process = run_command(*command, "--id=1", f"--address={host}:7401", *arguments, check=False)
+    assert expected in process.stderr
+
+
+@pytest.mark.parametrize("host", ["[::1]", "::1"])
+def test_init_writes_ipv6_addresses_with_brackets(deployment, host):
+    deployment.run_kobalt("admin", "cluster", "init", "--monitor", host)
+    config = (deployment.directory / "admin/kobalt.toml").read_text()
+    assert '"[::1]:7400"' in config
+    assert '"https://[::1]:7379"' in config
+
+
+def test_command_names_the_monitors_while_it_waits_for_them(deployment):
+    deployment.initialize_cluster(monitor_count=1)
+    notice, error = deployment.run_kobalt("admin", "status", check=False).stderr.splitlines()
+    assert notice.endswith(f"a reply from the monitors at {deployment.get_address(1)}:7400")
+    assert "Connection refused" in error
+
+
 def test_join_refuses_to_change_two_monitors_at_once(deployment):
     deployment.initialize_cluster(monitor_count=3)
     for number in (1, 2, 3):
