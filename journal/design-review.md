@@ -78,7 +78,7 @@ The first batch changed headers that every file includes, and 128 files in all. 
 linting it took half an hour, during which other changes to those files waited. The header changes should have
 gone first and alone.
 
-# Second pass: the product code that the first read only in part
+## Second pass: the product code that the first read only in part
 
 A model that wrote none of it read all non-test code of `client`, `storage`, `io`, `placement`, `protocol`,
 `security` and `etcd`. Of the other directories it read the gateway's exports, server and connection, the
@@ -147,3 +147,10 @@ scenario.
 | `bench/tls` has `--repeats` and the others `--repetitions`; `bench/migration` has `--json` for `--output`. | The published figures cite the benchmarks' command lines, so none was changed. |
 | `DeviceCounters` in the store's benchmark equals the simulated disk's `DiskCounters`. | Five fields are no logic, and the benchmark does not link `sim`. |
 | Some fixtures end their protected members in an underscore, and others do not. | Each file is consistent. |
+
+One cluster test that the review had not edited failed on the busy machine:
+`test_io_continues_when_a_second_server_dies_during_the_rebuild`, whose scrub under load counted 291 mismatched
+blocks. Eight further runs of its steps counted none. With no server killed, 150 ms of disk latency on one server
+for 2 s of a scrub gave 7,876 to 8,932 mismatched blocks in three of three runs; the data read back correctly and
+the next scrub was clean. So a replica that lags briefly is enough to fail `check_replicas_identical` under load.
+That this caused the failure is likely but not proven.
