@@ -177,6 +177,24 @@ more alternating runs each, at equal loads within 10%:
 | `6/second-failure/mixed` | New | 23.6, 19.4, 50.3 | |
 | | Chosen | 24.1, 11.0, 13.4 | |
 
+## Repeated merges for one seal
+
+The [fault harness](fault-harness.md) recorded reads that stalled for 58 s after every fault had ended. They followed a
+forced attach, and each chunk's seal needed a new replica that was still empty. The client repeats its merge request
+after 40 ms to 3 s, and each repetition started another transfer of the chunk while the earlier ones continued. At
+the pacer's minimum rate the duplicates slowed each other, which caused more of them.
+
+A request now joins the running merge of the same chunk and source. That is safe because the seal depends on the digests
+that are read afterwards. Merges for rule R10 never join one. Refusing the duplicate was rejected without a trial: the
+client would then repeat its paced requests to the other members ten times per second.
+
+Three concurrent runs of each version, with 128 MiB, one old and one new replica, and 10 ms of disk latency:
+
+| Version | Longest first read after a forced attach, s | Repair traffic from the old replica, MiB |
+|---|---|---|
+| A transfer per request | 40.9, 55.9, 56.2 | 374, 503, 504 |
+| A transfer per chunk and source | 5.6, 5.7, 5.7 | 104, 104, 106 |
+
 ## Mistakes in measuring
 
 - Running two clusters at once, to save time, probably caused three misses: `6/slow/4k` had a p99 of

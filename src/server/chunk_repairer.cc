@@ -135,15 +135,35 @@ void ChunkRepairer::merge_from_sources(ChunkMergeRequest request, MemberList sou
   }
   request.source_id = source_ids.front();
   source_ids.erase(source_ids.begin());
-  merge_chunk(context_, request,
-              [this, request, source_ids, errors = std::move(errors),
-               callback = std::move(callback)](const Result<std::uint64_t>& result) mutable {
-                if (!result) {
-                  errors.push_back({request.source_id, result.error()});
-                }
-                merge_from_sources(request, std::move(source_ids), std::move(errors),
-                                   std::move(callback));
-              });
+  start_or_join_merge(
+      request, [this, request, source_ids, errors = std::move(errors),
+                callback = std::move(callback)](const Result<std::uint64_t>& result) mutable {
+        if (!result) {
+          errors.push_back({request.source_id, result.error()});
+        }
+        merge_from_sources(request, std::move(source_ids), std::move(errors), std::move(callback));
+      });
+}
+
+void ChunkRepairer::start_or_join_merge(const ChunkMergeRequest& request,
+                                        Callback<std::uint64_t> callback) {
+  // Rule R10 depends on when a merge began. A seal, which alone uses the reserve, depends only on
+  // the digests that follow.
+  if (request.space_policy != SpacePolicy::kUseReserve) {
+    merge_chunk(context_, request, std::move(callback));
+    return;
+  }
+  const std::pair merge_key(request.key, request.source_id);
+  const auto [entry, is_new] = seal_merge_waiters_.try_emplace(merge_key);
+  entry->second.push_back(std::move(callback));
+  if (is_new) {
+    merge_chunk(context_, request, [this, merge_key](const Result<std::uint64_t>& result) {
+      auto waiters = seal_merge_waiters_.extract(merge_key);
+      for (Callback<std::uint64_t>& waiter : waiters.mapped()) {
+        waiter(result);
+      }
+    });
+  }
 }
 
 MemberList ChunkRepairer::get_other_members(const ChunkKey& key) const {

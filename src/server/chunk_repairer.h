@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <utility>
 #include <vector>
 
 #include "io/timer.h"
@@ -46,6 +47,7 @@ class ChunkRepairer {
 
   void merge_from_sources(ChunkMergeRequest request, MemberList source_ids,
                           std::vector<SourceError> errors, ErrorListCallback callback);
+  void start_or_join_merge(const ChunkMergeRequest& request, Callback<std::uint64_t> callback);
   void start_repairs();
   void schedule_retries();
   [[nodiscard]] MemberList get_other_members(const ChunkKey& key) const;
@@ -55,6 +57,10 @@ class ChunkRepairer {
   absl::btree_map<ChunkKey, std::uint32_t> request_counts_;
   absl::flat_hash_set<ChunkKey> running_keys_;
   absl::btree_set<ChunkKey> retried_keys_;
+  /// By chunk and source. A client repeats its request until the copy is complete, and a transfer
+  /// for each repetition would starve the first (journal/repair.md).
+  absl::btree_map<std::pair<ChunkKey, ServerId>, std::vector<Callback<std::uint64_t>>>
+      seal_merge_waiters_;
   Timer retry_timer_;
 };
 

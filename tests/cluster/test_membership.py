@@ -1,6 +1,9 @@
 """Rebuild, expansion and drain, under verified load."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from dev_cluster import MIB, wait_until
+from verified_load import VerifiedLoad, connect_nbd, read_range
 
 VOLUME_BYTES = 192 * MIB
 REBUILD_DELAY_SECONDS = 3
@@ -60,6 +63,33 @@ def test_io_continues_on_one_old_and_one_half_built_replica(start_cluster, start
     load.finish_and_verify()
     cluster.start_processes("server-2")
     cluster.check_replicas_identical()
+
+
+def test_repeated_seal_attempts_share_one_transfer(start_cluster, start_load):
+    volume_bytes = 128 * MIB
+    options = {"servers": 3, "disks": 1, "gateways": 2, "server_argument": "--throttle-disks"}
+    cluster = start_cluster(**options)
+    load = VerifiedLoad(cluster.create_and_attach_volume(volume_bytes))
+    load.fill_volume()
+    start_load(cluster.create_and_attach_volume(4 * MIB, "other"))
+    cluster.wait_until_healthy()
+    (cluster.directory / "server-4").mkdir()
+    # The other volume's slow writes lower the repair rate, so a copy outlasts many seal attempts.
+    for name in ("server-2", "server-3", "server-4"):
+        (cluster.directory / name / "disk-1.throttle").write_text("0 10000")
+    cluster.kill_processes("server-1")
+    cluster.run_dev("add", "--servers", 1)
+    cluster.run_kobalt("server", "remove", 1)
+    cluster.wait_until_replaced("server-1")
+    cluster.kill_processes("server-2")
+    uri = cluster.attach_volume("disk", "--force", "--gateway", "gateway-2")
+    offsets = range(0, volume_bytes, 4 * MIB)
+    with ThreadPoolExecutor(len(offsets)) as executor:
+        sectors = executor.map(lambda offset: read_range(connect_nbd(uri), offset, 512), offsets)
+        assert list(sectors) == [load.contents[offset : offset + 512] for offset in offsets]
+    counters = cluster.list_servers()["server-3"]["counters"]
+    # The background repair may copy a chunk at the same time.
+    assert 0 < counters["repair_served_bytes"] <= 2 * volume_bytes
 
 
 def test_lost_server_is_replaced_although_a_survivor_is_very_slow(start_cluster, start_load):
