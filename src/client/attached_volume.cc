@@ -56,7 +56,9 @@ AttachedVolume::AttachedVolume(ClientContext& context, const proto::VolumeInfo& 
                                bool is_clean)
     : attachment_(context, volume, is_clean),
       writer_(attachment_),
-      limiter_(attachment_.get_loop()),
+      rate_limiter_(attachment_.get_loop()),
+      depth_limiter_(attachment_.get_loop(),
+                     attachment_.get_servers().get_tuning().max_volume_depth),
       meter_(context.meter, volume),
       drain_timer_(attachment_.get_loop()) {
   attachment_.set_settings_handler(std::bind_front(&AttachedVolume::apply_settings, this));
@@ -66,7 +68,7 @@ AttachedVolume::AttachedVolume(ClientContext& context, const proto::VolumeInfo& 
 bool AttachedVolume::apply_settings(const proto::VolumeInfo& volume) {
   size_bytes_ = volume.size_bytes();
   if (!is_detaching_) {
-    limiter_.set_limits(volume.limits());
+    rate_limiter_.set_limits(volume.limits());
   }
   if (volume.is_flattening() && !flattener_ && !is_detaching_) {
     flattener_.emplace(attachment_, writer_, size_bytes_);
@@ -128,36 +130,54 @@ void AttachedVolume::complete_operation(Callback<T>& callback,
   callback(std::move(result));
 }
 
+template <typename Function>
+void AttachedVolume::submit_transfer(RequestKind kind, std::uint64_t size_bytes, Function start) {
+  rate_limiter_.submit_operation(size_bytes, [=, this, start = std::move(start)]() mutable {
+    // The metered latency omits only the delay of the volume's configured limits.
+    depth_limiter_.submit_operation(
+        [metered = meter_.start_operation(kind, size_bytes),
+         start = std::move(start)](DepthLimiter::IntervalIndex start_interval) mutable {
+          start(Transfer{metered, start_interval});
+        });
+  });
+}
+
+template <typename T>
+void AttachedVolume::complete_transfer(const Transfer& transfer, Callback<T>& callback,
+                                       std::type_identity_t<Result<T>> result) {
+  meter_.finish_operation(transfer.metered, result.has_value());
+  depth_limiter_.finish_operation(transfer.start_interval);
+  complete_operation(callback, std::move(result));
+}
+
 void AttachedVolume::read_data(std::uint64_t offset_bytes, std::uint32_t size_bytes,
                                Callback<Buffer> callback) {
   const ByteRange range{offset_bytes, size_bytes};
   if (admit_operation(Access::kRead, range, kMaxIoBytes, callback)) {
-    limiter_.submit_operation(size_bytes, [this, range, callback = std::move(callback)]() mutable {
-      read_range(range, std::move(callback));
-    });
+    submit_transfer(RequestKind::kRead, size_bytes,
+                    [this, range, callback = std::move(callback)](Transfer transfer) mutable {
+                      read_range(range, transfer, std::move(callback));
+                    });
   }
 }
 
-void AttachedVolume::read_range(ByteRange range, Callback<Buffer> callback) {
-  const auto operation = meter_.start_operation(RequestKind::kRead, range.size_bytes);
+void AttachedVolume::read_range(ByteRange range, Transfer transfer, Callback<Buffer> callback) {
   if (range.get_chunk_prefix() != range) {
-    read_chunks(range, operation, std::move(callback));
+    read_chunks(range, transfer, std::move(callback));
     return;
   }
   attachment_.read_blocks({range.get_chunk_index(), range.get_blocks()},
-                          [this, range, operation,
+                          [this, range, transfer,
                            callback = std::move(callback)](Result<ChunkFragment> fragment) mutable {
-                            meter_.finish_operation(operation, fragment.has_value());
-                            complete_operation(
-                                callback, fragment.map([range](ChunkFragment& blocks) {
+                            complete_transfer(
+                                transfer, callback, fragment.map([range](ChunkFragment& blocks) {
                                   return expand_fragment(std::move(blocks), range.get_blocks())
                                       .slice(range.offset_bytes % kBlockBytes, range.size_bytes);
                                 }));
                           });
 }
 
-void AttachedVolume::read_chunks(ByteRange range, VolumeMeter::Operation operation,
-                                 Callback<Buffer> callback) {
+void AttachedVolume::read_chunks(ByteRange range, Transfer transfer, Callback<Buffer> callback) {
   const ByteRange blocks = range.align_to_blocks();
   const Buffer output = Buffer::allocate(blocks.size_bytes);
   process_pieces(
@@ -173,10 +193,9 @@ void AttachedVolume::read_chunks(ByteRange range, VolumeMeter::Operation operati
               }));
             });
       },
-      [this, operation, data = output.slice(range.offset_bytes % kBlockBytes, range.size_bytes),
+      [this, transfer, data = output.slice(range.offset_bytes % kBlockBytes, range.size_bytes),
        callback = std::move(callback)](const Result<void>& result) mutable {
-        meter_.finish_operation(operation, result.has_value());
-        complete_operation(callback, result.map([&] { return data; }));
+        complete_transfer(transfer, callback, result.map([&] { return data; }));
       });
 }
 
@@ -197,17 +216,17 @@ void AttachedVolume::discard_range(std::uint64_t offset_bytes, std::uint64_t siz
 
 void AttachedVolume::submit_write(ByteRange range, Buffer data, Callback<void> callback) {
   const std::size_t size_bytes = data.size();
-  limiter_.submit_operation(
-      size_bytes, [this, range, data = std::move(data), callback = std::move(callback)]() mutable {
-        write_range(range, std::move(data), std::move(callback));
-      });
+  submit_transfer(RequestKind::kWrite, size_bytes,
+                  [this, range, data = std::move(data),
+                   callback = std::move(callback)](Transfer transfer) mutable {
+                    write_range(range, std::move(data), transfer, std::move(callback));
+                  });
 }
 
-void AttachedVolume::write_range(ByteRange range, Buffer data, Callback<void> callback) {
-  auto completion = [this, operation = meter_.start_operation(RequestKind::kWrite, data.size()),
-                     callback = std::move(callback)](Result<void> result) mutable {
-    meter_.finish_operation(operation, result.has_value());
-    complete_operation(callback, std::move(result));
+void AttachedVolume::write_range(ByteRange range, Buffer data, Transfer transfer,
+                                 Callback<void> callback) {
+  auto completion = [this, transfer, callback = std::move(callback)](Result<void> result) mutable {
+    complete_transfer(transfer, callback, std::move(result));
   };
   if (range.get_write_prefix() == range) {
     writer_.write_piece(range, std::move(data), std::move(completion));
@@ -279,7 +298,7 @@ void AttachedVolume::request_detach(DetachKind kind, Callback<void> callback) {
     return;
   }
   is_detaching_ = true;
-  limiter_.set_limits({});
+  rate_limiter_.set_limits({});
   detach_kind_ = kind;
   detach_callback_ = std::move(callback);
   if (pending_count_ == 0) {

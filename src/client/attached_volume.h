@@ -7,6 +7,7 @@
 #include "client/attachment.h"
 #include "client/block_writer.h"
 #include "client/client_meter.h"
+#include "client/depth_limiter.h"
 #include "client/flattener.h"
 #include "client/rate_limiter.h"
 #include "client/volume.h"
@@ -43,6 +44,12 @@ class AttachedVolume final : public Volume {
   enum class Access : std::uint8_t { kRead, kWrite };
   enum class DetachKind : std::uint8_t { kFinal, kSuspension, kHandOver };
 
+  /// A read, write or discard that both limiters have admitted.
+  struct Transfer {
+    VolumeMeter::Operation metered;
+    DepthLimiter::IntervalIndex start_interval;
+  };
+
   [[nodiscard]] Result<void> validate_operation(Access access, ByteRange range,
                                                 std::uint64_t max_bytes) const;
   /// Counts the operation as pending and returns true, or else schedules its completion.
@@ -51,12 +58,18 @@ class AttachedVolume final : public Volume {
                                      Callback<T>& callback);
   template <typename T>
   void complete_operation(Callback<T>& callback, std::type_identity_t<Result<T>> result);
+  /// Calls `start(transfer)` when the limiters allow it.
+  template <typename Function>
+  void submit_transfer(RequestKind kind, std::uint64_t size_bytes, Function start);
+  template <typename T>
+  void complete_transfer(const Transfer& transfer, Callback<T>& callback,
+                         std::type_identity_t<Result<T>> result);
 
   bool apply_settings(const proto::VolumeInfo& volume);
-  void read_range(ByteRange range, Callback<Buffer> callback);
+  void read_range(ByteRange range, Transfer transfer, Callback<Buffer> callback);
   void submit_write(ByteRange range, Buffer data, Callback<void> callback);
-  void read_chunks(ByteRange range, VolumeMeter::Operation operation, Callback<Buffer> callback);
-  void write_range(ByteRange range, Buffer data, Callback<void> callback);
+  void read_chunks(ByteRange range, Transfer transfer, Callback<Buffer> callback);
+  void write_range(ByteRange range, Buffer data, Transfer transfer, Callback<void> callback);
   void request_detach(DetachKind kind, Callback<void> callback);
   void stop_before_detach();
   void drain_before_detach();
@@ -66,7 +79,8 @@ class AttachedVolume final : public Volume {
   Attachment attachment_;
   BlockWriter writer_;
   std::optional<Flattener> flattener_;
-  RateLimiter limiter_;
+  RateLimiter rate_limiter_;
+  DepthLimiter depth_limiter_;
   VolumeMeter meter_;
   std::uint64_t size_bytes_ = 0;
   std::uint64_t pending_count_ = 0;

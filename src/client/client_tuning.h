@@ -19,6 +19,8 @@ struct ClientTuning {
   /// The bytes of large reads, and of large writes, that may be in flight to one server.
   std::uint64_t read_window_bytes = 2U << 20;
   std::uint64_t write_window_bytes = 8U << 20;
+  /// The reads, writes and discards that one volume may have in flight; see DepthLimiter.
+  std::uint32_t max_volume_depth = 256;
   /// For the blocks that clones read from their origins.
   std::uint64_t origin_cache_bytes = std::uint64_t{256} << 20;
 };

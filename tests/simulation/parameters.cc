@@ -39,6 +39,7 @@ ClientTuning generate_client_tuning(Random& random) {
   tuning.backpressure_bytes = random.choose_value({4 << 10, 4 << 20});
   tuning.read_window_bytes = tuning.backpressure_bytes / 2;
   tuning.write_window_bytes = tuning.backpressure_bytes * 2;
+  tuning.max_volume_depth = tuning.backpressure_bytes == 4 << 10 ? 2 : 256;
   return tuning;
 }
 
