@@ -126,6 +126,34 @@ with the next to last row it had 252 ms and finished in 19 s.
 Dropped: five receive calls per connection and iteration, so that a 1 MiB write would not take five
 iterations. It showed no gain in the mixed workload, and enlarged the batches under overload.
 
+### The client's half
+
+A client loses capacity in the same way. Four threads in a closed loop reached 590,000 IOPS at depth 128 and
+300,000 at depth 4,096, with every function of the profile slower and none standing out. That is no more than
+the half of the peak that the benchmarks offer, so a backlog could feed itself. `DepthLimiter` now keeps the
+excess in the client. On a busy machine, two alternating runs each:
+
+| In flight per volume, of 4,096 pending | Thousand IOPS | Client CPU per I/O, µs |
+|---|---|---|
+| All | 309, 287 | 12.9, 13.9 |
+| 512 | 316, 323 | 12.5, 12.3 |
+| 256 (chosen) | 422, 479 | 9.4, 8.3 |
+| 128 | 448, 434 | 8.9, 9.2 |
+
+A plain limit would let the operations of one stalled partition block the volume, so an operation counts for
+only 10 to 20 ms. The price is a ceiling of 256 operations per round trip for one volume. On an idle machine,
+alternating, with this as the only change:
+
+| | Before | After |
+|---|---|---|
+| `6/second-failure/4k`, worst second's p99 in ms (thousand IOPS) | 2,147 (316), 1,172 (304), 1,364 (310) | 3,490 (327), 8.1 (256), 14.4 (324) |
+| Main job: p99 of the first second after the attach, ms | 29, 56, 69 | 13, 45, 38 |
+| Main job: worst second of the rebuild, ms | 4.1, 5.7, 3.2 | 3.0, 2.6, 3.0 |
+| Main job: peak, thousand IOPS | 665, 615, 745 | 633, 721, 712 |
+
+So the collapse is rarer, but not gone. The timelines also showed that the main job's worst second is its
+first, before any fault, and not one of the rebuild, as had been assumed.
+
 ## A very slow survivor
 
 With one survivor at 1 MiB/s, a dead server lost about 90 of its 31,000 remaining rows per second. A
