@@ -13,6 +13,7 @@ are listed too, because those mistakes are easy to repeat.
 | Four of twelve servers were paused together, and all four were replaced, two at a time. | `test_losing_a_third_of_the_servers_starts_no_rebuild`, in one of its first four runs | The rebuild delay equaled the failure timeout, and the servers' last heartbeats were 250 ms apart, so the guard against rebuild storms saw two small failures. | The guard also counts servers that have been silent for half of the failure timeout. |
 | With sanitizers, a server at its descriptor limit aborts with "object has invalid vptr". | `test_reconnects_under_a_low_descriptor_limit_return_no_wrong_data` | A false report: a correct four-line program gets the same one once it can open no descriptor. | None. That test cannot run with the `sanitize` preset. |
 | A scrub of a healthy cluster under load reported mismatched blocks. | `test_rebuild_finishes_while_other_servers_restart`; then 2 of 25 scrubs with no fault at all | Every block merged during the scrub counted, including a write that had reached the peer first. | Blocks for which a guest write arrives after their chunk's comparison began do not count: 0 of 25 scrubs. A write that arrives only after the scrub has ended still counts. |
+| It still did when one replica was slow. | `test_io_continues_when_a_second_server_dies_during_the_rebuild`, once, on a busy disk | A client delays or skips writes to a slow replica, so they arrive after the scrub or never. That this caused the test's 291 is inferred. | Versions from a volume's first write during the scrub onwards do not count. With 150 ms of disk latency on one server for 2 s of a scrub: 1,676, 1,272 and 1,297 before, and 0 three times after. The test is unchanged. |
 
 ## Review of the test corrections
 

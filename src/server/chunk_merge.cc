@@ -123,7 +123,8 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     const MergeStep& step = plan_.steps[next_step_index_++];
     merged_block_count_ += step.blocks.size();
     for (const std::uint32_t block_index : step.blocks) {
-      context_.mismatches.record_merged_block(request_.key, block_index);
+      context_.mismatches.record_merged_block(
+          request_.key, block_index, source_image_.get_layer(step.layer_id)[block_index].version);
     }
     if (step.kind == MergeStep::Kind::kStoreZeros) {
       store_blocks(source_image_.get_layer(step.layer_id).build_fragment(step.blocks));

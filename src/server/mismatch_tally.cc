@@ -29,14 +29,23 @@ void MismatchTally::watch_chunk(const ChunkKey& key) {
   chunks_.try_emplace(key);
 }
 
-void MismatchTally::record_merged_block(const ChunkKey& key, std::uint32_t block_index) {
+void MismatchTally::record_merged_block(const ChunkKey& key, std::uint32_t block_index,
+                                        Version version) {
+  if (const auto first = first_versions_.find(key.volume_id);
+      first != first_versions_.end() && version >= first->second) {
+    return;
+  }
   if (const auto chunk = chunks_.find(key); chunk != chunks_.end()) {
     chunk->second.merged_blocks.set(block_index);
   }
 }
 
 void MismatchTally::record_guest_write(const ChunkKey& key, const ChunkFragment& fragment) {
-  const auto chunk = is_counting_ ? chunks_.find(key) : chunks_.end();
+  if (!is_counting_ || fragment.extents.empty()) {
+    return;
+  }
+  first_versions_.try_emplace(key.volume_id, fragment.extents.front().version);
+  const auto chunk = chunks_.find(key);
   if (chunk == chunks_.end()) {
     return;
   }

@@ -11,7 +11,8 @@ namespace kobalt {
 
 /// Counts, for a scrub, the blocks that this server lacked and merged from other members. A guest
 /// write reaches the members at different times, so a block does not count if one arrives for it
-/// after the comparison of its chunk began. Idle until start_counting.
+/// after the comparison of its chunk began. A client may also delay or skip writes to a slow
+/// member, so neither does a version that was issued during the scrub. Idle until start_counting.
 class MismatchTally {
  public:
   void start_counting();
@@ -20,7 +21,7 @@ class MismatchTally {
 
   /// Must precede reading the chunk's versions for a comparison.
   void watch_chunk(const ChunkKey& key);
-  void record_merged_block(const ChunkKey& key, std::uint32_t block_index);
+  void record_merged_block(const ChunkKey& key, std::uint32_t block_index, Version version);
   void record_guest_write(const ChunkKey& key, const ChunkFragment& fragment);
 
  private:
@@ -34,6 +35,8 @@ class MismatchTally {
   bool is_counting_ = false;
   std::uint64_t settled_count_ = 0;
   absl::flat_hash_map<ChunkKey, WatchedChunk> chunks_;
+  /// The version of each volume's first guest write during the scrub.
+  absl::flat_hash_map<VolumeId, Version> first_versions_;
 };
 
 }  // namespace kobalt
