@@ -106,3 +106,7 @@ it too. Fix: `copy_bytes`.
   withholds only its data.
 - An interrupted write whose only copy is corrupt stays until a client seals the chunk. A scrub does
   not attach the volume, so the convergence check attaches it first.
+- Seed 625797 ended with four stalled partitions. A destroyed server was still within its failure timeout,
+  so the cluster counted as healthy, and the next round wiped a second replica, which the fault model
+  excludes. The wait for health now also requires that no more servers count as up than are running.
+  `kobalt wait --healthy` never had this gap, because every server must answer its check.

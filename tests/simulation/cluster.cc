@@ -100,7 +100,10 @@ void Cluster::log_state() {
 void Cluster::wait_until_healthy() {
   wait_until("the cluster is healthy", [this] {
     const proto::ClusterStatus status = operator_.execute_request(kGetStatus);
+    // A server that died within the failure timeout still counts as up and complete.
     return status.health() == proto::HEALTH_OK &&
+           status.up_server_count() <=
+               std::ranges::count(servers_, true, &ServerNode::is_running) &&
            status.up_server_count() >= std::ranges::count(servers_, false, &ServerNode::is_retired);
   });
 }
