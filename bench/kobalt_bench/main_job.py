@@ -74,8 +74,8 @@ def format_percentiles(latency: JsonObject) -> str:
 
 def print_result(peak: JsonObject, loss: JsonObject) -> None:
     server_cpu, client_cpu = peak["server_cpu_us_per_io"], peak["client_cpu_us_per_io"]
-    healthy_seconds = loss["all"]["timeline"][: int(loss["kill_second"])]
-    healthy_p99 = max(second["p99_us"] for second in healthy_seconds)
+    kill_index = int(loss["kill_second"])
+    p99_by_second = [second["p99_us"] for second in loss["all"]["timeline"]]
     rows = {
         "Peak": f"{peak['iops']} IOPS",
         "  CPU per I/O": f"{server_cpu + client_cpu:.1f} us "
@@ -84,7 +84,9 @@ def print_result(peak: JsonObject, loss: JsonObject) -> None:
         "  Writes": format_percentiles(peak["writes"]),
         "Server loss": f"{loss['offered_iops']} IOPS offered, {loss['iops']} served",
         "  Kill to full redundancy": f"{loss['healthy_second'] - loss['kill_second']:.1f} s",
-        "  Worst p99 before the kill": format_milliseconds(healthy_p99),
+        "  First second's p99": format_milliseconds(p99_by_second[0]),
+        "  Worst p99 until the kill": format_milliseconds(max(p99_by_second[1:kill_index])),
+        "  Worst p99 from the kill": format_milliseconds(max(p99_by_second[kill_index:])),
         "  All requests": format_percentiles(loss["all"]),
         "  Affected partitions": format_percentiles(loss["watched"]),
         "  Worst second's p99": format_milliseconds(loss["all"]["worst_second_p99_us"]),
