@@ -223,6 +223,26 @@ Three concurrent runs of each version, with 128 MiB, one old and one new replica
 | A transfer per request | 40.9, 55.9, 56.2 | 374, 503, 504 |
 | A transfer per chunk and source | 5.6, 5.7, 5.7 | 104, 104, 106 |
 
+## Congestion collapse of a slow disk
+
+`test_lost_server_is_replaced_although_a_survivor_is_very_slow` failed on a busy machine: no epoch was committed for
+87 s, while the gateway's requests to the survivor with a 1 MiB/s disk kept timing out. The cause was in the client.
+Only a successful write marked a server as far slower. Once the disk's queue exceeded the request timeout, the mark
+was cleared, and the allowed backlog rose from 1 MiB to 16 MiB or more. Each timeout also removed its write from the
+backlog, although the server still held it. The client thus kept the queue too long for repair requests to finish.
+
+A timeout is now a latency sample, and a refusal no longer clears the mark. The test ran 24 times per version, in
+concurrent batches of 12 at a load average of 30 to 60, and every run passed. Three more clusters per version had the
+same throttle and load, and a 2 s pause of the slow server instead of a lost one. They were measured about 70 s later.
+
+| Version | Test duration: minimum, median, maximum, s | Runs over 80 s | Write latency at the slow server after the pause, s | Its repair traffic in 10 s, MiB |
+|---|---|---|---|---|
+| Successes are samples | 25, 55, 143 | 6 | 40.2, 45.2, 41.1 | 0.0, 0.1, 0.3 |
+| Timeouts are too | 40, 54, 72 | 0 | 3.6, 4.1, 4.3 | 4.3, 4.7, 5.7 |
+
+One burst of about 16 MiB can still reach a disk before it is marked, which gave latencies of up to 18 s. A marked
+server still gets 1 MiB per client and timeout; slower disks and several clients were not tried.
+
 ## Mistakes in measuring
 
 - Running two clusters at once, to save time, probably caused three misses: `6/slow/4k` had a p99 of

@@ -55,17 +55,18 @@ void ServerHealth::record_request(RequestKind kind, TimePoint now) {
 void ServerHealth::record_reply(RequestKind kind, TimePoint send_time, TimePoint now,
                                 std::optional<ErrorCode> error_code) {
   is_down_ = error_code == ErrorCode::kUnavailable || error_code == ErrorCode::kTimeout;
-  if (!error_code || error_code == ErrorCode::kTimeout) {
+  // A request that timed out may still be queued at the disk, and a refused one never reached it.
+  const bool is_latency_sample = !error_code || error_code == ErrorCode::kTimeout;
+  if (is_latency_sample) {
     ++round_trips_.count;
     round_trips_.latency_sum += now - send_time;
-  }
-  if (!error_code) {
     record_latency(kind, now - send_time, now);
   } else if (error_code == ErrorCode::kRecovering || error_code == ErrorCode::kOverloaded ||
              error_code == ErrorCode::kIoError) {
     extend_avoidance(now + kAvoidanceAfterError);
   }
-  if (get_traffic(kind).remove_request(send_time, now) && kind == RequestKind::kWrite) {
+  if (get_traffic(kind).remove_request(send_time, now) && kind == RequestKind::kWrite &&
+      is_latency_sample) {
     is_far_slower_ = std::exchange(has_slow_write_in_round_, false);
   }
 }

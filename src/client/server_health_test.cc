@@ -41,6 +41,22 @@ TEST_F(ServerHealthTest, FarSlowerServerIsSkippedUntilItRepliesQuickly) {
   EXPECT_FALSE(health.should_skip_write(kStart));
 }
 
+TEST_F(ServerHealthTest, WriteTimeoutMarksTheServerAsFarSlower) {
+  complete_request(RequestKind::kWrite, 3s, ErrorCode::kTimeout);
+  health.mark_reachable();
+  health.add_backlog(kBackpressureBytes / 2);
+  EXPECT_TRUE(health.should_skip_write(kStart));
+  complete_request(RequestKind::kWrite, 1ms);
+  EXPECT_FALSE(health.should_skip_write(kStart));
+}
+
+TEST_F(ServerHealthTest, ServerStaysFarSlowerAfterQuickEpochRefusal) {
+  health.add_backlog(kBackpressureBytes / 2);
+  complete_request(RequestKind::kWrite, 200ms);
+  complete_request(RequestKind::kWrite, 1ms, ErrorCode::kStaleSenderEpoch);
+  EXPECT_TRUE(health.should_skip_write(kStart));
+}
+
 TEST_F(ServerHealthTest, RepliesThatOvertakeAnOlderWriteAreNotProgress) {
   health.add_backlog(2 * kBackpressureBytes);
   health.record_request(RequestKind::kWrite, kStart - 20ms);
