@@ -110,6 +110,65 @@ All with TLS.
 4709ab3 differs from 0d15c6a by the reset of connections and by one line of the
 [registrar](bugs-simulator.md). The run of 1,800 s was not repeated on it.
 
+## The repeated check, at commit 3be3825
+
+The promises were listed from the requirements, the README and the manual once more, before reading
+[guarantees.md](../docs/guarantees.md). That page lacked seven of them, now 25 to 31, although each had some test.
+The harness had three gaps:
+
+| Gap | Change |
+|---|---|
+| A snapshot was deleted only after its readers had stopped. | It is deleted during a scan. Reads may fail with `EIO` from then on, and must otherwise return the same content. |
+| A fenced gateway's load ended before the next volume operation. | 40% of the forced attaches are followed by a snapshot or a rollback while it still gets requests. A write of the fenced gateway in the snapshot does not imply the new holder's earlier ones, as the manual says. |
+| No packet was ever delayed, although the fault model allows any delay. | Delays of up to 10 s between separate machines. The harness still has none, because the kernel used here lacks netem. |
+
+**One defect, which no check reported.** A run passed with a longest request of 58 s, and the notes showed that
+the request had begun after the last fault had ended. The cause was [duplicated merges](repair.md#repeated-merges-for-one-seal).
+That fix is the only product code written as part of this check, and it was reviewed separately. `convergence`
+allows five minutes, so read the longest request of every run against its faults.
+
+**Not explained.** After that fix, one write of seed 105 still completed 19 s after the faults had ended. Four of six
+servers had restarted, one with outdated disks, during a migration. The longest request of seed 104 ended 13 s after
+its faults. In the three final runs on one machine, the longest request ended within about 2 s of the faults.
+
+### Evidence
+
+The counts are the sums of the five runs at 3be3825. No check had a violation.
+
+| Promises | Check | Evidence |
+|---|---|---|
+| 1, 2, 4, 7 | `linearizability` | 19,704,047 block accesses, across 29 total and 12 single power losses, 7 destroyed servers, and 16 erased or outdated disks |
+| 5 | The same | Five partitions of 35 s that left the gateways with two servers and no monitor, with a rebuild delay of 10 s. A history shows the absence of a fork, not the refusal itself. |
+| 3 | `integrity` | 2,262,421 reads, with 6 rounds of bit flips. No block lost every copy. |
+| 6, 26, 32 | `fencing`, `no_errors`, `catalog` | 238,496 requests to fenced gateways after 357 forced attaches. Whether a delayed request reached a monitor late was not recorded. |
+| 8, 17, 25 | `snapshots`, `linearizability` | 1,052,021 checks of 269 snapshots, 150 deletions under a reader, 97 rollbacks, 29 clones, 20 flattenings and 38 restored backups. No write was sent to a snapshot. |
+| 9, 10, 11, 16 | `availability` | 27 probes, on one machine only |
+| 12, 15 | `no_errors`, `linearizability` | 4,712,421 requests and 244 migrations |
+| 13, 21, 29 | `convergence`, `no_crashes` | 68 and 710 checks, with a clean final scrub in every run. No daemon on the separate machines exited by itself. |
+| 18, 19 | `catalog` | 5,632 checks, with 6 runs of `cluster recover` |
+| 20 | `limits` | 113 checks, of the upper bound only |
+| 22 | `no_errors` | 3 key rotations. Racks restart in turn only in a cluster test. |
+| 14, 23, 24, 27, 28, 30, 31 | None | Only the tests that guarantees.md names. This check confirmed that those names exist, and did not run them. |
+
+The requirement of a p99 under 20 ms during a rebuild is a matter for the benchmarks, and was
+[missed](../docs/scaling.md#on-separate-machines) on 6 and on 100 separate servers.
+
+### All runs of this check
+
+All used TLS and passed. The separate machines had the same two fault schedules at the last two commits, and
+another seed for the load.
+
+| Commit | Run | Requests | Longest request, s |
+|---|---|---|---|
+| 1139c41 | One machine, 480 s, seed 101 | 1,115,517 | 22.9 |
+| 1139c41 | Separate machines, every kind of fault | 923,748 | 20.9 |
+| 1b45363 | One machine, 720 s, seeds 102 and 103 | 1,571,708 and 1,428,196 | 58.6 and 23.3 |
+| 1b45363 | Separate machines, delays and pauses, eight volumes | 1,064,543 | 30.0 |
+| df0d651 | One machine, 900 s, seeds 104 and 105 | 2,038,255 and 1,865,816 | 17.2 and 28.9 |
+| df0d651 | Separate machines: power losses; partitions | 993,212 and 773,535 | 8.4 and 39.3 |
+| 3be3825 | One machine, 420 s, seeds 106 to 108 | 1,008,397, 906,317 and 900,654 | 14.7, 14.1 and 14.7 |
+| 3be3825 | Separate machines: power losses; partitions | 1,023,371 and 873,682 | 10.3 and 36.4 |
+
 ## Earlier runs on one machine
 
 32 shared cores, with a load average of 20 to 160 from other work.

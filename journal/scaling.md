@@ -181,3 +181,49 @@ while single clients varied from 7 to 20 ms. That shows none at six servers; it 
 We expected depth 8,192 to close the gap, and were wrong. The share even fell, from 80% to 63%, because
 the peak at 6 servers rose by a third and the tunnel-bound one at 100 hardly did. So holding requests to
 fill packets deserves a trial after all.
+
+The published figures of those runs, which the next section supersedes:
+
+| | 6 servers | 25 servers | 100 servers, two runs |
+|---|---|---|---|
+| Worst second's p99 before the cut, and from it on, ms | 17, 18 | 24, 33 | 111, 134 and 111, 117 |
+| p99 of the affected partitions, ms | 15 | 23 | 62 and 84 |
+| Longest I/O, ms | 48 | 92 | 587 and 906 |
+| From the cut to full redundancy, s | 41 | 25 | 20 and 20 |
+| CPU of the busiest machine before the cut, and after it | at most 77%, 87% | 80%, 89% | 80%, 89% and 78%, 88% |
+
+These observations were not repeated:
+
+- The cut machine was silent in the second run at 100, and answered with resets in the others.
+- At 25, the p99 was 23 to 33 ms from 3 to 15 s after the cut, so mostly before the rebuild began.
+- At the peak at 100, a client's tunnel carried about two packets per I/O and used 0.9 of its one core. At
+  5,000 IOPS a server's tunnel used 0.5 cores.
+
+## 100 machines: with the depth limit
+
+One run per size at commit 3be3825, each on other machines than before, so differences from the section above
+include those of the machines.
+
+| Peak IOPS per server, by depth per thread | 32 | 128 | 512 | 2,048 | 8,192 |
+|---|---|---|---|---|---|
+| 6 servers | 10,600 | 28,500 | 41,600 | 43,700 | 44,400 |
+| 25 servers | 9,400 | 18,900 | 32,700 | 32,400 | 32,200 |
+| 100 servers | 7,200 | 11,700 | 19,300 | 25,400 | 25,400 |
+
+A volume now has at most 256 operations in flight, and each counts for at most 20 ms. At 100 servers the peak is
+that bound, 2 × 256 / 20 ms. At 25 the curve is flat from depth 512, where it used to rise to 44,600.
+
+The limit's own cost was measured only at 6 servers. Clients without it (1b45363) and with it (df0d651)
+alternated on the same servers, for 8 s each at depth 2,048:
+
+| IOPS per server | First | Second | Third |
+|---|---|---|---|
+| Without the limit | 46,600 | 52,400 | 49,900 |
+| With it | 43,000 | 42,000 | 41,500 |
+
+It costs 8 to 20% there. It stays, because it lets a backlog drain on a fast network, and guests rarely queue more than
+256 requests on one volume.
+
+The rebuild at 6 servers took 72 s, against 41 s before. A trial at 1139c41, before this round's changes, took about
+54 s and outlasted the 85 s of load, so the load now lasts 115 s. Whether the code or the machines account for the
+rest was not isolated.
