@@ -153,4 +153,4 @@ One cluster test that the review had not edited failed on the busy machine:
 blocks. Eight further runs of its steps counted none. With no server killed, 150 ms of disk latency on one server
 for 2 s of a scrub gave 7,876 to 8,932 mismatched blocks in three of three runs; the data read back correctly and
 the next scrub was clean. So a replica that lags briefly is enough to fail `check_replicas_identical` under load.
-That this caused the failure is likely but not proven.
+That this caused the failure is likely but not proven. [bugs-cluster.md](bugs-cluster.md) has the fix.

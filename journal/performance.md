@@ -112,3 +112,12 @@ nor the new client showed one.
 - A prefetch of the index entries of a whole received batch: writes on tmpfs.
 - Receiving large frames directly into their buffers. `memmove` is 8% of the servers' samples at mixed sizes.
 - Replica comparison was about 10% of the servers' samples with 1,000 connections, and scheduling 28%.
+
+## Checks for regressions before the first release
+
+- 1,000 connections had once shown 3.4 ms instead of 0.66. Alternating the two versions gave 0.71, 0.62 and
+  0.87 ms against 0.89, 0.80 and 0.74, so that had been the machine.
+- One client thread at depth 128 without TLS became slower between 1139c41 and 3be3825, in all six alternating
+  pairs: a median of 230,000 against 202,000 IOPS. With TLS it did not (100,000 against 110,000). The depth limit
+  alone showed no loss in the main job's peak. The other candidate is the shared block cursor of the read path,
+  which was not timed by itself. The cause has not been isolated.
