@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import struct
+from concurrent.futures import ProcessPoolExecutor
 
 import nbd
 import pytest
@@ -19,14 +20,28 @@ from format_fixture import (
 from verified_load import connect_nbd, read_range, write_range
 from wire_client import compute_crc32c
 
-RELEASES = ["0.1.0"]
+RELEASES = ["0.1.0", "0.2.0"]
+
+
+def run_in_new_process(function, *arguments):
+    """A fixture's gateway crashed under a client, so the next one refuses older processes."""
+    with ProcessPoolExecutor(1) as executor:
+        return executor.submit(function, *arguments).result()
+
+
+def read_export(uri, offset_bytes, size_bytes):
+    return read_range(connect_nbd(uri), offset_bytes, size_bytes)
+
+
+def write_export(uri, data):
+    write_range(connect_nbd(uri), 0, data)
 
 
 def check_contents(cluster, contents):
     for name, expected in contents.items():
         uri = cluster.attach_volume(name)
         offset_bytes, size_bytes = expected["offset_bytes"], expected["size_bytes"]
-        data = read_range(connect_nbd(uri), offset_bytes, size_bytes)
+        data = run_in_new_process(read_export, uri, offset_bytes, size_bytes)
         assert hashlib.sha256(data).hexdigest() == expected["sha256"], name
         for extent in json.loads(run_command("nbdinfo", "--map", "--json", uri).stdout):
             is_inside = 0 <= extent["offset"] - offset_bytes <= size_bytes - extent["length"]
@@ -34,12 +49,13 @@ def check_contents(cluster, contents):
         cluster.run_kobalt("volume", "detach", name)
 
 
-def check_delta_file(cluster, contents):
+def check_delta_file(cluster, contents, release):
     image_path = cluster.directory / "first.raw"
     cluster.run_kobalt("volume", "export", "base@first", image_path)
     cluster.run_kobalt("volume", "import", image_path, "restored")
     import_delta = ("volume", "import", cluster.directory / "changes.delta")
-    assert "--unverified-base" in cluster.run_refused(*import_delta, "restored")
+    if release == "0.1.0":
+        assert "--unverified-base" in cluster.run_refused(*import_delta, "restored")
     cluster.create_volume("empty", image_path.stat().st_size)
     assert "differs" in cluster.run_refused(*import_delta, "empty", "--unverified-base")
     cluster.run_kobalt(*import_delta, "restored", "--unverified-base")
@@ -48,10 +64,10 @@ def check_delta_file(cluster, contents):
 
 def check_writes(cluster, contents):
     """New data replaces the old, and leaves the snapshots unchanged."""
-    handle = connect_nbd(cluster.attach_volume("base"))
+    uri = cluster.attach_volume("base")
     data = os.urandom(CHUNK_BYTES + MIB)
-    write_range(handle, 0, data)
-    assert read_range(handle, 0, len(data)) == data
+    run_in_new_process(write_export, uri, data)
+    assert run_in_new_process(read_export, uri, 0, len(data)) == data
     check_contents(cluster, {name: contents[name] for name in ("base@first", "base@second")})
 
 
@@ -74,7 +90,7 @@ def test_cluster_of_a_release_opens_with_all_data(start_cluster, release, catalo
     assert read_catalog(cluster) == manifest["catalog"]
     cluster.run_kobalt("volume", "detach", "base")
     check_contents(cluster, manifest["contents"])
-    check_delta_file(cluster, manifest["contents"])
+    check_delta_file(cluster, manifest["contents"], release)
     check_writes(cluster, manifest["contents"])
     cluster.check_replicas_identical()
     # Repair would hide a disk that could not be opened.

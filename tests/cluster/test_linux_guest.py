@@ -151,3 +151,28 @@ def test_every_replica_has_an_intact_file_system_after_power_cuts(
             is_equal = read_replica(cluster, server) == expected
             assert is_equal, f"the replica on {name} differs"
         cluster.stop_processes(*names)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="FUSE disks need root")
+def test_file_system_is_intact_after_a_server_loses_power_and_is_rebuilt(start_cluster, tmp_path):
+    cluster = start_cluster(servers=4, disks=1, partitions=64, rebuild_delay="5s")
+    cluster.run_kobalt("server", "maintenance", "on", 1)
+    cluster.stop_processes("server-1")
+    with FaultyDisk(*cluster.get_disk_paths("server-1")) as disk:
+        cluster.start_processes("server-1")
+        cluster.run_kobalt("server", "maintenance", "off", 1)
+        cluster.wait_until_healthy()
+        uri = create_root_volume(cluster, tmp_path, "guest_metadata_init.sh", "-b", 4096)
+        with run_guest(uri, tmp_path) as guest:
+            guest.wait_for_console("guest: round", 3)
+            disk.cut_power()
+            cluster.kill_processes("server-1")
+            cluster.wait_until_replaced("server-1")
+            guest.wait_for_console("guest: round", guest.read_console().count("guest: round") + 2)
+            guest.process.stdin.write(b"stop\n")
+
+    expected = check_file_system(uri, tmp_path)
+    cluster.check_replicas_identical()
+    for name in ("server-2", "server-3", "server-4"):
+        is_equal = read_replica(cluster, cluster.list_servers()[name]) == expected
+        assert is_equal, f"the replica on {name} differs"
