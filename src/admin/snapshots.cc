@@ -31,6 +31,21 @@ Result<void> check_flattened(const proto::VolumeInfo& volume) {
   }
 }
 
+/// A trashed volume frees its name, which its clones keep in their origins.
+Result<void> check_origin(const proto::VolumeInfo& volume, const VolumeReference& snapshot) {
+  if (volume.origins().empty() || volume.origins(0).name() != snapshot.name) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "volume '{}' already exists, and is not a clone of {}", volume.name(),
+                      snapshot.name);
+  }
+  if (volume.origins(0).volume_id() != snapshot.volume_id) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "volume '{}' already exists as a clone of an earlier {}, with volume_id={}",
+                      volume.name(), snapshot.name, volume.origins(0).volume_id());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> wait_for_snapshots(VolumeAccess& access, const VolumeReference& volume) {
@@ -103,16 +118,19 @@ Result<void> clone_snapshot(Session& session, const std::string& snapshot_name,
 Result<void> ensure_clone(Session& session, const std::string& snapshot_name,
                           const std::string& clone_name) {
   Result<void> created = clone_snapshot(session, snapshot_name, clone_name);
-  if (get_error_code(created) != ErrorCode::kAlreadyExists) {
+  // For kNotFound, see ensure_volume.
+  if (const auto code = get_error_code(created);
+      code != ErrorCode::kAlreadyExists && code != ErrorCode::kNotFound) {
     return created;
   }
-  const Result<proto::VolumeInfo> existing = session.fetch_volume(clone_name);
-  if (existing && (existing->origins().empty() || existing->origins(0).name() != snapshot_name)) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "volume '{}' already exists, and is not a clone of {}", clone_name,
-                      snapshot_name);
-  }
-  return get_error_code(existing) == ErrorCode::kNotFound ? created : existing.map(kIgnoreReply);
+  const Result<void> matched =
+      session.fetch_volume(snapshot_name.substr(0, snapshot_name.find('@')))
+          .and_then([&](const proto::VolumeInfo& parent) {
+            return session.fetch_volume(clone_name).and_then([&](const proto::VolumeInfo& clone) {
+              return check_origin(clone, {snapshot_name, parent.volume_id()});
+            });
+          });
+  return get_error_code(matched) == ErrorCode::kNotFound ? created : matched;
 }
 
 Result<void> flatten_volume(Session& session, const std::string& clone_name) {

@@ -24,7 +24,9 @@ Result<proto::VolumeInfo> create_volume(Session& session, const std::string& nam
 Result<proto::VolumeInfo> ensure_volume(Session& session, const std::string& name,
                                         std::uint64_t size_bytes) {
   Result<proto::VolumeInfo> volume = create_volume(session, name, size_bytes);
-  if (get_error_code(volume) != ErrorCode::kAlreadyExists) {
+  // A repetition gets kNotFound if its request token did not create the volume of that name.
+  if (const auto code = get_error_code(volume);
+      code != ErrorCode::kAlreadyExists && code != ErrorCode::kNotFound) {
     return volume;
   }
   Result<proto::VolumeInfo> existing = session.fetch_volume(name);
