@@ -5,6 +5,7 @@
 #include "config/text_file.h"
 #include "protocol/messages/access_methods.h"
 #include "protocol/messages/dashboard_methods.h"
+#include "protocol/messages/monitor_methods.h"
 #include "security/http_token.h"
 
 namespace kobalt {
@@ -25,8 +26,14 @@ Result<void> revoke_token(Session& session, const std::string& name) {
       .and_then([&](const proto::TokenList& list) -> Result<void> {
         const auto token = std::ranges::find(list.tokens(), name, &proto::TokenRecord::name);
         if (token == list.tokens().end()) {
-          return make_error(ErrorCode::kNotFound,
-                            "token '{}' does not exist; see `kobalt token list`", name);
+          // This query fails on an erased etcd, whose recovery would restore the token.
+          proto::ListVolumesRequest request;
+          request.set_max_count(1);
+          return session.call_monitor(kListVolumes, request)
+              .and_then([&](const auto& /*page*/) -> Result<void> {
+                return make_error(ErrorCode::kNotFound,
+                                  "token '{}' does not exist; see `kobalt token list`", name);
+              });
         }
         return session.call_monitor(kRevokeToken, *token).map(kIgnoreReply);
       });
