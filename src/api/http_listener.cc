@@ -1,5 +1,7 @@
 #include "api/http_listener.h"
 
+#include <poll.h>
+
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
@@ -47,6 +49,11 @@ std::optional<HttpResponse> describe_parse_error(const error_code& error) {
                          "the request is not HTTP/1.x: " + error.message());
   }
   return std::nullopt;
+}
+
+bool is_closed_by_peer(tcp::socket& socket) {
+  pollfd request{.fd = socket.native_handle(), .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) > 0;
 }
 
 }  // namespace
@@ -142,6 +149,13 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
       return;
     }
     http::request<http::string_body>& request = parser_->get();
+    // The request may have waited in the socket of a paused monitor until its caller timed out.
+    if (request.method() != http::verb::get && is_closed_by_peer(socket_)) {
+      send_response(
+          make_error_response({ErrorCode::kUnavailable,
+                               "a change needs its connection to stay open until the response"}));
+      return;
+    }
     state_.handler({std::string(request.method_string()), std::string(request.target()),
                     std::move(request.body()), std::string(request[http::field::authorization]),
                     std::string(request["Idempotency-Key"])},

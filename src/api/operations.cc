@@ -21,12 +21,15 @@ HttpResponse run_operation(const std::string& operation_id, const ApiCall& call)
     call.session.set_next_request_token(request_token);
     return get_operations().at(operation_id)(call);
   };
-  Result<HttpResponse> response = run_attempt();
-  if (const std::optional<ErrorCode> code = get_error_code(response);
-      (code == ErrorCode::kInUse || code == ErrorCode::kFailedPrecondition) &&
-      !call.token.is_read_only() && release_abandoned_attachments(call)) {
-    response = run_attempt();
-  }
+  Result<HttpResponse> response = track_outcome(call, [&] {
+    Result<HttpResponse> result = run_attempt();
+    if (const std::optional<ErrorCode> code = get_error_code(result);
+        (code == ErrorCode::kInUse || code == ErrorCode::kFailedPrecondition) &&
+        !call.token.is_read_only() && release_abandoned_attachments(call)) {
+      result = run_attempt();
+    }
+    return result;
+  });
   return response ? std::move(*response) : make_error_response(response.error());
 }
 

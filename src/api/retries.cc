@@ -2,7 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+#include <array>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -15,24 +18,89 @@ namespace {
 
 constexpr std::string_view kStartedStage = "started";
 constexpr std::string_view kCompletedStage = "completed";
+constexpr std::string_view kDetachingStage = "detaching";
+constexpr std::string_view kRefusedStage = "refused";
 
-proto::CommandQuery make_stage_query(const ApiCall& call, std::string_view stage) {
-  const std::string identity = fmt::format("{} {}", derive_request_token(call), stage);
+/// The errors after which a caller does not repeat a request.
+constexpr std::array kFinalErrorCodes = {
+    ErrorCode::kInvalidArgument, ErrorCode::kPermissionDenied,
+    ErrorCode::kNotFound,        ErrorCode::kAlreadyExists,
+    ErrorCode::kInUse,           ErrorCode::kFailedPrecondition,
+    ErrorCode::kFenced};
+
+Result<void> record_token(const ApiCall& call, std::uint64_t token) {
   proto::CommandQuery query;
-  query.set_request_token(compute_content_hash(to_byte_span(identity)) | 1U);
-  return query;
+  query.set_request_token(token);
+  return call.session.call_monitor(kRecordCommand, query).map(kIgnoreReply);
 }
 
-Result<void> record_stage(const ApiCall& call, std::string_view stage) {
-  return call.session.call_monitor(kRecordCommand, make_stage_query(call, stage)).map(kIgnoreReply);
-}
-
-Result<bool> has_stage(const ApiCall& call, std::string_view stage) {
-  const auto found = call.session.call_monitor(kFindCommand, make_stage_query(call, stage));
+Result<bool> has_token(const ApiCall& call, std::uint64_t token) {
+  proto::CommandQuery query;
+  query.set_request_token(token);
+  const auto found = call.session.call_monitor(kFindCommand, query);
   if (!found && found.error().code != ErrorCode::kNotFound) {
     return forward_error(found);
   }
   return found.has_value();
+}
+
+std::uint64_t derive_stage_token(const ApiCall& call, std::string_view stage) {
+  const std::string identity = fmt::format("{} {}", derive_request_token(call), stage);
+  return compute_content_hash(to_byte_span(identity)) | 1U;
+}
+
+Result<void> record_stage(const ApiCall& call, std::string_view stage) {
+  return record_token(call, derive_stage_token(call, stage));
+}
+
+Result<bool> has_stage(const ApiCall& call, std::string_view stage) {
+  return has_token(call, derive_stage_token(call, stage));
+}
+
+std::string format_error_stage(ErrorCode code) {
+  return fmt::format("error {}", static_cast<int>(code));
+}
+
+Result<void> record_refusal(const ApiCall& call, ErrorCode code) {
+  return record_stage(call, format_error_stage(code)).and_then([&] {
+    return record_stage(call, kRefusedStage);
+  });
+}
+
+/// Fails with the code of the final error that another copy of the call has recorded, if any.
+Result<void> check_not_refused(const ApiCall& call) {
+  const Result<bool> is_refused = has_stage(call, kRefusedStage);
+  if (!is_refused || !*is_refused) {
+    return is_refused.map(kIgnoreReply);
+  }
+  ErrorCode recorded_code = ErrorCode::kFailedPrecondition;
+  for (const ErrorCode code : kFinalErrorCodes) {
+    const Result<bool> is_recorded = has_stage(call, format_error_stage(code));
+    if (!is_recorded) {
+      return forward_error(is_recorded);
+    }
+    recorded_code = *is_recorded ? code : recorded_code;
+  }
+  // The other copy's monitor may have stopped before it recorded the request token.
+  return record_token(call, derive_request_token(call)).and_then([&]() -> Result<void> {
+    return make_error(recorded_code,
+                      "this request was refused before; use a new Idempotency-Key to try it again");
+  });
+}
+
+/// Ensures that the journal has the call's request token, so that the leader executes no other
+/// copy.
+Result<void> record_outcome(const ApiCall& call, std::optional<ErrorCode> code) {
+  const std::uint64_t token = derive_request_token(call);
+  return has_token(call, token).and_then([&](bool is_recorded) {
+    if (is_recorded) {
+      // The leader also reports success for a token that a concurrent, refused copy has recorded.
+      return check_not_refused(call);
+    }
+    return (code ? record_refusal(call, *code) : Result<void>()).and_then([&] {
+      return record_token(call, token);
+    });
+  });
 }
 
 /// The first copy of the call records the attachment, and later ones compare it.
@@ -82,10 +150,46 @@ Result<void> tolerate_repetition(const ApiCall& call, const Result<void>& result
   if (get_error_code(result) != ErrorCode::kNotFound || call.request.idempotency_key.empty()) {
     return result;
   }
-  proto::CommandQuery query;
-  query.set_request_token(derive_request_token(call));
-  const Result<void> found = call.session.call_monitor(kFindCommand, query).map(kIgnoreReply);
-  return get_error_code(found) == ErrorCode::kNotFound ? result : found;
+  return has_token(call, derive_request_token(call)).and_then([&](bool is_recorded) {
+    return is_recorded ? Result<void>() : result;
+  });
+}
+
+Result<HttpResponse> track_outcome(const ApiCall& call,
+                                   absl::FunctionRef<Result<HttpResponse>()> operation) {
+  if (call.request.idempotency_key.empty() || call.request.method == "GET") {
+    return operation();
+  }
+  return check_not_refused(call).and_then([&]() -> Result<HttpResponse> {
+    Result<HttpResponse> response = operation();
+    const std::optional<ErrorCode> code = get_error_code(response);
+    if (code && std::ranges::count(kFinalErrorCodes, *code) == 0) {
+      return response;
+    }
+    return record_outcome(call, code).and_then([&] { return std::move(response); });
+  });
+}
+
+Result<bool> record_detach_start(const ApiCall& call) {
+  if (call.request.idempotency_key.empty()) {
+    return false;
+  }
+  if (Result<bool> has_started = has_stage(call, kDetachingStage); !has_started || *has_started) {
+    return has_started;
+  }
+  if (call.arguments.contains("snapshot")) {
+    // The monitors record no attachment of a snapshot.
+    return record_stage(call, kDetachingStage).map([] { return false; });
+  }
+  return call.session.fetch_volume(call.get_string("name"))
+      .and_then([&](const proto::VolumeInfo& volume) -> Result<bool> {
+        const std::string gateway_name = call.arguments.value("gateway", volume.holder());
+        if (gateway_name.empty() ||
+            (gateway_name != volume.holder() && gateway_name != volume.standby())) {
+          return false;
+        }
+        return record_stage(call, kDetachingStage).map([] { return true; });
+      });
 }
 
 Result<HttpResponse> track_progress(

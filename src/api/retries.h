@@ -22,6 +22,15 @@ std::uint64_t derive_request_token(const ApiCall& call);
 /// up.
 Result<void> tolerate_repetition(const ApiCall& call, const Result<void>& result);
 
+/// Runs `operation`, unless another copy of the call was refused. A final outcome of a change with
+/// a key is recorded before it is returned, even if nothing changed, so a late copy has no effect.
+Result<HttpResponse> track_outcome(const ApiCall& call,
+                                   absl::FunctionRef<Result<HttpResponse>()> operation);
+
+/// Precedes a detach. Returns whether a copy of the call may be what removes the attachment, so
+/// that kNotFound means success.
+Result<bool> record_detach_start(const ApiCall& call);
+
 /// What earlier copies of an attach or a detach have done.
 enum class CallProgress : std::uint8_t {
   kPending,

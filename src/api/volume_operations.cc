@@ -200,13 +200,16 @@ Result<std::string> select_detached_gateway(const ApiCall& call) {
 
 Result<void> run_detach(const ApiCall& call) {
   const std::string name = get_target_name(call);
-  const Result<void> result = select_detached_gateway(call).and_then([&](const auto& gateway_name) {
-    return detach_volume(
-        call.session,
-        {.name = name, .gateway_name = gateway_name, .is_forced = call.get_flag("force")});
-  });
+  const Result<bool> was_attached = record_detach_start(call);
+  const Result<void> result =
+      was_attached.and_then([&](bool /*value*/) { return select_detached_gateway(call); })
+          .and_then([&](const auto& gateway_name) {
+            return detach_volume(
+                call.session,
+                {.name = name, .gateway_name = gateway_name, .is_forced = call.get_flag("force")});
+          });
   const bool is_tolerated = get_error_code(result) == ErrorCode::kNotFound &&
-                            (call.get_flag("if_exists") || !call.request.idempotency_key.empty());
+                            (call.get_flag("if_exists") || was_attached.value_or(false));
   return is_tolerated ? Result<void>() : result;
 }
 

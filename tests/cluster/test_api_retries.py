@@ -1,8 +1,14 @@
 """Copies of API requests whose first outcome changed nothing."""
 
+import contextlib
+import socket
+
 import pytest
 from api_client import ApiClient
 from dev_cluster import MIB
+from verified_load import NEW_BLOCK, connect_nbd, write_range
+
+KEY_HEADER = {"Idempotency-Key": "1"}
 
 
 @pytest.fixture
@@ -13,6 +19,93 @@ def cluster(start_cluster):
 @pytest.fixture
 def api(cluster):
     return ApiClient(cluster)
+
+
+def send_with_key(api, request, **body):
+    return api.send_request(*request.split(), body or None, KEY_HEADER).status
+
+
+def test_late_copy_of_a_deletion_spares_a_later_target(cluster, api):
+    def send_deletions():
+        for path in ("volumes/disk", "volumes/other/snapshots/nightly", "trash/trashed"):
+            assert send_with_key(api, f"DELETE /v1/{path}?if_exists=true") == 200
+            assert send_with_key(api, f"DELETE /v1/{path}") == 404
+
+    send_deletions()
+    for name in ("disk", "other", "trashed"):
+        cluster.create_volume(name, MIB)
+    cluster.run_kobalt("snapshot", "create", "other@nightly")
+    cluster.run_kobalt("volume", "trash", "trashed")
+
+    send_deletions()
+    assert api.list_names("/v1/volumes") == ["disk", "other"]
+    assert api.list_names("/v1/volumes/other/snapshots") == ["nightly"]
+    assert api.list_names("/v1/trash") == ["trashed"]
+
+
+def test_late_copy_of_a_refused_rollback_discards_no_write(cluster, api):
+    rollback = ("POST", "/v1/volumes/disk/snapshots/empty/rollback", None, KEY_HEADER)
+    cluster.create_volume("disk", MIB)
+    cluster.run_kobalt("snapshot", "create", "disk@empty")
+    handle = connect_nbd(cluster.attach_volume("disk"))
+    assert api.run_refused(*rollback) == (409, "in_use")
+    write_range(handle, 0, NEW_BLOCK)
+    cluster.run_kobalt("volume", "detach", "disk")
+
+    assert api.run_refused(*rollback) == (409, "in_use")
+    assert cluster.export_contents("disk").startswith(NEW_BLOCK)
+
+
+def test_late_copy_with_may_exist_creates_nothing(cluster, api):
+    def send_creations():
+        return [
+            send_with_key(api, f"POST /v1/volumes{path}", may_exist=True, **body)
+            for path, body in (
+                ("", {"name": "disk", "size_bytes": MIB}),
+                ("/template/snapshots/base/clone", {"new_name": "clone"}),
+            )
+        ]
+
+    for name in ("disk", "template"):
+        cluster.create_volume(name, MIB)
+    cluster.run_kobalt("snapshot", "create", "template@base")
+    cluster.run_kobalt("volume", "clone", "template@base", "clone")
+    assert send_creations() == send_creations() == [201, 201]
+    for name in ("disk", "clone"):
+        api.run_request("DELETE", f"/v1/volumes/{name}")
+
+    assert send_creations() == [404, 404]
+    assert api.list_names("/v1/volumes") == ["template"]
+
+
+def test_change_on_a_closed_connection_is_not_executed(cluster, api):
+    cluster.create_volume("disk", MIB)
+    with contextlib.closing(api.open_connection()) as connection:
+        connection.connect()
+        # The request and the FIN arrive in one segment, even if SIGSTOP is delivered late.
+        connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        cluster.pause_processes("monitor-1")
+        connection.request("DELETE", "/v1/volumes/disk", headers=api.headers)
+        # SSLSocket.shutdown would discard the TLS state.
+        socket.socket.shutdown(connection.sock, socket.SHUT_WR)
+        cluster.resume_processes("monitor-1")
+        assert connection.getresponse().status == 503
+    assert api.list_names("/v1/volumes") == ["disk"]
+
+
+def test_key_does_not_hide_a_detach_from_the_wrong_gateway(cluster, api):
+    cluster.create_volume("disk", MIB)
+    cluster.attach_volume("disk")
+    for name, gateway, is_forced, expected_status in (
+        ("disk", "gateway-2", True, 404),
+        ("disk", "gateway-2", False, 404),
+        ("disk", "misspelled", True, 404),
+        ("absent", "gateway-1", True, 404),
+        ("disk", "gateway-1", False, 200),
+    ):
+        request = f"POST /v1/volumes/{name}/detach"
+        for _ in range(2):
+            assert send_with_key(api, request, gateway=gateway, force=is_forced) == expected_status
 
 
 def test_may_exist_refuses_a_clone_of_a_trashed_volume_of_the_same_name(cluster, api):
