@@ -1,9 +1,7 @@
-# DATA-52 (open)
+# DATA-52: a retention ran out while `volume restore` was refused
 
-Found by an independent test of backup, recovery and deployment, run by a model.
-
-**Symptom.** The trash's clock runs while `restore` is refused for lack of a commit quorum, so the volume can be purged when the servers return.
-
-**Cause.** The clock requires only a leader.
-
-**Fix.** `9b64602` has a fix, in the history but not in this tree, because CI has not checked that work. This tree has no test of the bug.
+- **Found by:** An independent test of the operator's tools, run by a model.
+- **Symptom:** Two of three servers were down past the end of a retention. The volume was purged on their return.
+- **Cause:** The trash's clock was the leader's running time, also without a commit quorum.
+- **Fix:** It runs only while the leader has a commit quorum, and its state is not marked as stale.
+- **Test:** `test_retention_does_not_run_without_a_commit_quorum`.

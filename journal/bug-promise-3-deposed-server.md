@@ -6,6 +6,10 @@
 - **Cause:** The server cannot know of the new epoch.
 - **State:** Open. To that server and gateway, the outage looks the same as one in which the monitors are down and the
   servers cannot reach each other. There it must store the write, or attached volumes would stop with the monitors. A
-  lease from the monitors would close the gap, and put them in the path of every write, which the brief forbids too. The
-  stored blocks belong to a write that is still pending, and only `accept-loss` reads a copy that a server has left.
-- **Test:** `isolate_client_with_deposed_server` checks that no such write is acknowledged or forks the volume.
+  lease from the monitors would close the gap, and put them in the path of every write, which the brief forbids too.
+- **Consequence:** Only `accept-loss` reads a copy that a server has left. If the client is gone, and the partition loses
+  its majority before that copy is deleted, `accept-loss` merges the write. A block that the next holder has read then
+  changes. Skipping the copy could lose acknowledged writes, because a survivor may not know what it has missed.
+- **Tests:** `isolate_client_with_deposed_server` and `test_deposed_server.py` check that the write is neither
+  acknowledged nor read, also after the server returns. The expected failure
+  `test_write_of_an_outdated_epoch_is_not_read_after_accept_loss` shows the consequence.

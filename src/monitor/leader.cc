@@ -55,7 +55,7 @@ Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, 
       events_({state_, tracker_, status_, options_}, pipeline_,
               store_context.leader_token + log.get_term()),
       snapshot_groups_(state_, tracker_, pipeline_),
-      initial_trash_time_(state_.get_trash_time()),
+      trash_time_(state_.get_trash_time()),
       last_round_(log.get_term() << 32),
       first_outage_token_(loop_.generate_random()),
       tick_timer_(loop_) {
@@ -67,12 +67,17 @@ Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, 
 
 void Leader::handle_tick() {
   tick_timer_.start(tick_interval_, [this] { handle_tick(); });
+  const Duration previous_time = tracker_.get_running_time();
   tracker_.advance_time(loop_.get_time());
   activity_.advance_time(loop_.get_time());
   expiry_checks_.advance_time(loop_.get_time(), [this] { return start_check(); });
   status_.advance_time();
   events_.advance_time();
   quorum_.expire_polls();
+  // A retention runs only while `volume restore` could commit.
+  if (quorum_.is_reachable() && !pipeline_.is_marked_stale()) {
+    trash_time_ += tracker_.get_running_time() - previous_time;
+  }
   if (archiver_ && !pipeline_.is_marked_stale()) {
     archiver_->update_holders();
   }

@@ -60,9 +60,7 @@ class Leader {
   SnapshotGroupCoordinator& get_snapshot_groups() { return snapshot_groups_; }
 
   /// See catalog/trash.h.
-  [[nodiscard]] Duration get_trash_time() const {
-    return initial_trash_time_ + tracker_.get_running_time();
-  }
+  [[nodiscard]] Duration get_trash_time() const { return trash_time_; }
 
   /// See AcceptLossReply.
   [[nodiscard]] std::uint64_t get_outage_token() const {
@@ -120,7 +118,7 @@ class Leader {
   SpaceMeter space_meter_;
   EventRecorder events_;
   SnapshotGroupCoordinator snapshot_groups_;
-  Duration initial_trash_time_;
+  Duration trash_time_;
   /// Sorted.
   std::vector<ReplicaKey> deletable_copies_;
   bool has_uncommitted_drop_ = false;

@@ -69,3 +69,30 @@ def test_retained_copy_is_salvaged(start_cluster, start_load):
     assert accept_loss(cluster)["salvaged_partition_count"] == 1
     load.verify_volume()
     cluster.check_replicas_identical()
+
+
+def test_move_target_with_newer_writes_is_merged(start_cluster, start_load):
+    cluster = start_cluster(servers=5, disks=1, partitions=1, server_argument="--throttle-disks")
+    load = start_load(cluster.create_and_attach_volume(VOLUME_BYTES))
+    load.stop_workers()
+    cluster.wait_until_healthy()
+    outdated, *destroyed = replicas = cluster.locate_replicas(0)
+    throttles = [
+        cluster.get_disk_paths(name)[0].with_suffix(".throttle")
+        for name in set(cluster.get_names("server")) - set(replicas)
+    ]
+    for path in throttles:
+        path.write_text(str(MIB // 2))
+    cluster.run_kobalt("server", "drain", destroyed[0].removeprefix("server-"))
+    cluster.wait_for_problem("1 partitions are moving")
+    cluster.stop_processes(outdated)
+    for path in throttles:
+        path.unlink()
+    load.overwrite_blocks(range(0, VOLUME_BYTES, CHUNK_BYTES))
+    cluster.kill_processes(*destroyed)
+    cluster.try_start_processes(outdated, "--timeout", "3s")
+    cluster.wait_for_health("unavailable")
+    wait_until(lambda: cluster.list_servers()[outdated]["state"] != "down", "the server is back")
+    assert accept_loss(cluster)["emptied_partition_count"] == 0
+    load.verify_volume()
+    cluster.check_replicas_identical()

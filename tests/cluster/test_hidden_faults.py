@@ -150,3 +150,20 @@ def test_leader_that_loses_large_packets_gives_way(start_cluster):
         lambda: cluster.get_status().get("leader", leader) != leader, "another monitor leads"
     )
     cluster.create_and_attach_volume(VOLUME_BYTES)
+
+
+def test_leader_that_only_servers_reach_gives_way(start_cluster):
+    cluster = start_cluster(servers=3, monitors=3)
+    group_id = 4242
+    cluster.stop_processes("gateway-1")
+    set_group = ("setpriv", f"--regid={group_id}", "--clear-groups")
+    run_command(
+        *set_group, *cluster.program, "dev", "start", "--dir", cluster.directory, "gateway-1"
+    )
+    leader = cluster.get_status()["leader"]
+    port = leader.rsplit(":", 1)[1]
+    cluster.run_nft(f"add rule ip faults output meta skgid {group_id} tcp dport {port} drop")
+    wait_until(
+        lambda: cluster.get_status().get("leader", leader) != leader, "another monitor leads"
+    )
+    cluster.create_and_attach_volume(VOLUME_BYTES)

@@ -8,7 +8,7 @@ namespace kobalt {
 
 // See trash_methods.h. An operation that fails leaves the draft unchanged.
 //
-// Retention is measured on the *trash clock*, which is the sum of the leaders' running times. So a
+// Retention is measured on the *trash clock*, which runs while a leader has a commit quorum. So a
 // monitor with a wrong date purges nothing early, and neither does the start after an outage.
 
 Result<proto::VolumeInfo> trash_volume(ChangeDraft& draft, const proto::TrashRequest& request,

@@ -145,15 +145,18 @@ DiskHealth assess_disk_health(const ClusterState& state, const ServerTracker& tr
       continue;
     }
     const proto::ServerRecord& record = state.get_servers().at(server_id);
-    health.has_pending_work |= view.heartbeat.disk_heartbeat().is_balancing();
+    bool is_moving_data = view.heartbeat.disk_heartbeat().is_balancing();
     for (const proto::DiskReport& disk : collect_reports(view)) {
       const proto::DiskGoal goal = get_directive(record, disk.disk_id()).goal();
       const bool is_used = disk.partition_count() > 0;
-      health.has_pending_work |= is_absent(disk) || goal == proto::DISK_GOAL_REMOVE ||
-                                 (is_used && goal == proto::DISK_GOAL_DRAIN);
+      health.has_pending_work |= is_absent(disk);
+      is_moving_data |=
+          goal == proto::DISK_GOAL_REMOVE || (is_used && goal == proto::DISK_GOAL_DRAIN);
       health.needs_attention |= is_nearly_full(disk) ||
                                 (is_used && view.assessment.slow_disk_ids.contains(disk.disk_id()));
     }
+    health.has_pending_work |= is_moving_data;
+    health.balancing_server_count += is_moving_data ? 1 : 0;
   }
   return health;
 }

@@ -23,6 +23,8 @@ struct DiskHealth {
   bool has_pending_work = false;
   /// A disk that holds partitions is slow, or one is over 85% full.
   bool needs_attention = false;
+  /// Of the servers that balance, drain or remove disks.
+  std::size_t balancing_server_count = 0;
 };
 
 DiskHealth assess_disk_health(const ClusterState& state, const ServerTracker& tracker);

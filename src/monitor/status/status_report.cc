@@ -231,6 +231,11 @@ proto::ClusterStatus build_cluster_status(const StatusInputs& inputs) {
   }
   add_problems(inputs, status);
   status.mutable_problems()->Add(placement_problems.begin(), placement_problems.end());
+  if (disks.balancing_server_count > 0) {
+    status.add_problems(
+        fmt::format("{} servers are balancing, draining or removing disks; see `kobalt disk list`",
+                    disks.balancing_server_count));
+  }
   add_scrub_problems(inputs.state, inputs.tracker, status);
   add_server_totals(inputs, status);
   add_volume_totals(inputs.state, status);

@@ -44,6 +44,13 @@ TEST_F(StatusReportTest, UnfinishedDrainIsDegraded) {
   EXPECT_EQ(build_status().health(), proto::HEALTH_OK);
 }
 
+TEST_F(StatusReportTest, DiskBalancingIsListedAsProblem) {
+  proto::HeartbeatRequest heartbeat = make_heartbeat(1);
+  heartbeat.mutable_disk_heartbeat()->set_is_balancing(true);
+  tracker.record_heartbeat(heartbeat);
+  expect_problem("1 servers are balancing");
+}
+
 TEST_F(StatusReportTest, TwoCopiesOnOneHostAreDegraded) {
   proto::RegisterServerRequest request = make_registration(3);
   request.set_host("host-1");

@@ -1,5 +1,7 @@
 #include "server/repair/mismatch_tally.h"
 
+#include <algorithm>
+
 namespace kobalt {
 namespace {
 
@@ -37,6 +39,7 @@ void MismatchTally::record_merged_block(const ChunkKey& key, std::uint32_t block
   }
   if (const auto chunk = chunks_.find(key); chunk != chunks_.end()) {
     chunk->second.merged_blocks.set(block_index);
+    chunk->second.max_merged_version = std::max(chunk->second.max_merged_version, version);
   }
 }
 
@@ -52,7 +55,11 @@ void MismatchTally::record_guest_write(const ChunkKey& key, const ChunkFragment&
   for (const BlockExtent& extent : fragment.extents) {
     for (std::uint32_t index = extent.range.first_block; index < extent.range.get_end_block();
          ++index) {
-      chunk->second.written_blocks.set(index);
+      // A later write does not explain why the merged version was missing.
+      if (!chunk->second.merged_blocks[index] ||
+          extent.version <= chunk->second.max_merged_version) {
+        chunk->second.written_blocks.set(index);
+      }
     }
   }
 }

@@ -10,9 +10,10 @@
 namespace kobalt {
 
 /// Counts, for a scrub, the blocks that this server lacked and merged from other members. A guest
-/// write reaches the members at different times, so a block does not count if one arrives for it
-/// after the comparison of its chunk began. A client may also delay or skip writes to a slow
-/// member, so neither does a version that was issued during the scrub. Idle until start_counting.
+/// write reaches the members at different times, so a block does not count if the merged write
+/// arrives after the comparison of its chunk began. A client may also delay or skip writes to a
+/// slow member, so neither does a version that was issued during the scrub. Idle until
+/// start_counting.
 class MismatchTally {
  public:
   void start_counting();
@@ -28,6 +29,7 @@ class MismatchTally {
   struct WatchedChunk {
     std::bitset<kBlocksPerChunk> merged_blocks;
     std::bitset<kBlocksPerChunk> written_blocks;
+    Version max_merged_version;
   };
 
   void settle_chunks();

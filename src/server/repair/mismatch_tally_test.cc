@@ -14,7 +14,18 @@ TEST(MismatchTallyTest, CountsMergedBlocksThatNoGuestWriteExplains) {
   for (const std::uint32_t block_index : {0, 1, 2, 3, 3}) {
     tally.record_merged_block(key, block_index, {1, 1});
   }
-  tally.record_guest_write(key, {.extents = {{.range = {1, 2}, .version = {1, 3}}}});
+  tally.record_guest_write(key, {.extents = {{.range = {1, 2}, .version = {1, 1}}}});
+  EXPECT_EQ(tally.finish_counting(), 1);
+}
+
+TEST(MismatchTallyTest, LaterOverwriteDoesNotHideMismatch) {
+  const ChunkKey key{.volume_id = 1};
+  MismatchTally tally;
+  tally.start_counting();
+  tally.record_guest_write({1, 7}, {.extents = {{.range = {0, 1}, .version = {1, 10}}}});
+  tally.watch_chunk(key);
+  tally.record_merged_block(key, 0, {1, 1});
+  tally.record_guest_write(key, {.extents = {{.range = {0, 1}, .version = {1, 11}}}});
   EXPECT_EQ(tally.finish_counting(), 1);
 }
 
