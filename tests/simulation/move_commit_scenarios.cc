@@ -92,6 +92,8 @@ void read_from_stale_target_after_commit(Scheduler& scheduler) {
   scheduler.run_for(1s);
   lose_writes(simulation.cluster.get_server(row.get_members().back()));
   lose_requests(simulation.cluster.get_servers(), kFetchBlocks.id);
+  // A target that knows of the missed write would hold the commit back.
+  lose_requests(simulation.cluster.get_servers(), kHintRepair.id);
   simulation.workload.cover_volumes(OperationKind::kWrite);
   std::ranges::for_each(simulation.cluster.get_monitors(), &Node::clear_loss_probabilities);
   wait_until_replaced(simulation, leaving);

@@ -144,10 +144,12 @@ bool Reconfiguration::is_move_obsolete(PartitionId partition_id) const {
     const DiskStates& disks = view.heartbeat.disks();
     const bool is_out_of_space =
         std::ranges::any_of(disks, &proto::DiskState::is_full) && sum_space(disks).is_nearly_full();
+    const bool is_filled = tracker_.is_synchronized(server_id, partition_id) &&
+                           tracker_.get_copy_state(server_id, partition_id) == CopyState::kComplete;
     return map_.servers.at(server_id).weight == 0 ||
            view.assessment.reachability == Reachability::kUnreachable ||
            (view.missing_partitions.contains(partition_id) && view.has_absent_disk()) ||
-           (is_out_of_space && !tracker_.is_synchronized(server_id, partition_id));
+           (is_out_of_space && !is_filled);
   };
   // Two members with failed disks wait for each other (rule R10). At most one of them is a replica,
   // so dropping the move lets it recover.
@@ -168,9 +170,17 @@ bool Reconfiguration::can_commit_move(PartitionId partition_id) const {
   if (is_mutated("r9_commit_without_majority")) {
     return true;
   }
-  // A majority makes the commit safe. As many as the surviving replicas keep the redundancy.
-  return row.target.has_majority(is_synchronized) &&
-         synchronized_count >= get_survivors(partition_id).size();
+  const std::size_t survivor_count = get_survivors(partition_id).size();
+  const auto count_complete = [&](const ServerSet& servers) {
+    return std::ranges::count_if(servers, [&](ServerId server_id) {
+      return tracker_.get_copy_state(server_id, partition_id) == CopyState::kComplete;
+    });
+  };
+  // A majority makes the commit safe. As many as the surviving replicas keep the redundancy, unless
+  // a synchronized target has missed a later write.
+  return row.target.has_majority(is_synchronized) && synchronized_count >= survivor_count &&
+         (survivor_count < kReplicaCount ||
+          count_complete(row.target) >= count_complete(row.replicas));
 }
 
 bool Reconfiguration::can_begin_rebalance(PartitionId partition_id) const {

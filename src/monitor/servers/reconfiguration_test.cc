@@ -79,6 +79,20 @@ TEST_F(ReconfigurationTest, RebalanceCommitsOnlyWhenAllThreeAreSynchronized) {
   EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 4}}));
 }
 
+TEST_F(ReconfigurationTest, RebalanceWaitsForSynchronizedTargetThatMissedWrite) {
+  run_epoch({1, 2, 4});
+  report_synchronized({1, 2});
+  proto::HeartbeatRequest heartbeat = make_heartbeat(4);
+  heartbeat.mutable_report()->add_synchronized(0);
+  heartbeat.mutable_report()->add_incomplete(0);
+  tracker.record_heartbeat(heartbeat);
+  run_epoch({1, 2, 4});
+  EXPECT_EQ(get_status().partitions().degraded(), 0);
+  report_synchronized({4});
+  run_epoch({1, 2, 4});
+  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 4}}));
+}
+
 TEST_F(ReconfigurationTest, IgnoresReportsOfEarlierEpochsAndIncarnations) {
   report_synchronized({1, 2, 4});
   run_epoch({1, 2, 4});
