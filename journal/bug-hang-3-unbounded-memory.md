@@ -9,3 +9,7 @@ memory budget. `test_request_memory.py` and `test_misbehaving_clients.py` test t
 had the replies' size limit, and parsing multiplies the size by 60. A request of a client or gateway now has at most 4 MiB of
 metadata, checked before it is parsed. The test is `test_oversized_request_of_a_client_is_not_parsed`. Admins, servers and
 monitors keep the limit of 32 MiB.
+
+**One check still fails.** The load test that first showed a hot server's growth allows six gateways twice the memory of one.
+The server took 176 MiB against 74 MiB, because one peer may hold only a quarter of the budget. Both are inside the stated limit
+of 256 MiB, which 1,000 gateways do not exceed, so the budget was not tuned to that ratio.
