@@ -107,26 +107,26 @@ Result<void> record_outcome(const ApiCall& call, std::optional<ErrorCode> code) 
 Result<CallProgress> compare_attachment(const ApiCall& call, const proto::VolumeInfo& volume) {
   const std::string attachment_stage =
       fmt::format("{} {}", volume.volume_id(), volume.exclusive_generation());
-  return has_stage(call, kStartedStage)
-      .and_then([&](bool has_started) {
-        return has_started ? has_stage(call, attachment_stage)
-                           : record_stage(call, attachment_stage)
-                                 .and_then([&] { return record_stage(call, kStartedStage); })
-                                 .map([] { return true; });
-      })
-      .map([](bool is_same) {
-        return is_same ? CallProgress::kPending : CallProgress::kReattached;
-      });
+  return has_stage(call, kStartedStage).and_then([&](bool has_started) -> Result<CallProgress> {
+    if (!has_started) {
+      return record_stage(call, attachment_stage)
+          .and_then([&] { return record_stage(call, kStartedStage); })
+          .map([] { return CallProgress::kFirstCopy; });
+    }
+    return has_stage(call, attachment_stage).map([](bool is_same) {
+      return is_same ? CallProgress::kPending : CallProgress::kReattached;
+    });
+  });
 }
 
 Result<CallProgress> fetch_progress(const ApiCall& call) {
   return has_stage(call, kCompletedStage).and_then([&](bool has_completed) -> Result<CallProgress> {
     if (has_completed || call.arguments.contains("snapshot")) {
-      return has_completed ? CallProgress::kCompleted : CallProgress::kPending;
+      return has_completed ? CallProgress::kCompleted : CallProgress::kFirstCopy;
     }
     const Result<proto::VolumeInfo> volume = call.session.fetch_volume(call.get_string("name"));
     if (get_error_code(volume) == ErrorCode::kNotFound) {
-      return CallProgress::kPending;
+      return CallProgress::kFirstCopy;
     }
     return volume.and_then([&](const auto& info) { return compare_attachment(call, info); });
   });
@@ -195,9 +195,9 @@ Result<bool> record_detach_start(const ApiCall& call) {
 Result<HttpResponse> track_progress(
     const ApiCall& call, absl::FunctionRef<Result<HttpResponse>(CallProgress)> workflow) {
   if (call.request.idempotency_key.empty()) {
-    return workflow(CallProgress::kPending);
+    return workflow(CallProgress::kFirstCopy);
   }
-  // Two copies that run concurrently would both find kPending, and both force an attach.
+  // Two copies that run concurrently would both find the old attachment, and both force an attach.
   static std::mutex mutex;
   static std::set<std::uint64_t> running_tokens;
   const std::uint64_t token = derive_request_token(call);

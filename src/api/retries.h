@@ -33,6 +33,8 @@ Result<bool> record_detach_start(const ApiCall& call);
 
 /// What earlier copies of an attach or a detach have done.
 enum class CallProgress : std::uint8_t {
+  kFirstCopy,
+  /// The volume's attachment is the one that the first copy found. That copy may still be running.
   kPending,
   /// The volume has had a new attachment since the first copy, which may have made it.
   kReattached,
@@ -40,7 +42,7 @@ enum class CallProgress : std::uint8_t {
 };
 
 /// Runs `workflow` for an attach or a detach. A gateway executes those, so their progress is
-/// recorded in the leader's command journal here. Without a key it is always kPending.
+/// recorded in the leader's command journal here. Without a key it is always kFirstCopy.
 Result<HttpResponse> track_progress(const ApiCall& call,
                                     absl::FunctionRef<Result<HttpResponse>(CallProgress)> workflow);
 

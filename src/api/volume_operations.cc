@@ -140,14 +140,17 @@ Result<HttpResponse> handle_flatten(const ApiCall& call) {
   return flatten_volume(call.session, name).map(respond_with_name(name));
 }
 
+bool may_have_taken_effect(CallProgress progress) {
+  return progress == CallProgress::kReattached || progress == CallProgress::kCompleted;
+}
+
 Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
-  AttachmentOptions options{
-      .name = get_target_name(call),
-      .gateway_name = call.get_string("gateway"),
-      .tcp_address = call.get_string("tcp"),
-      .is_forced = call.get_flag("force"),
-      .is_migrating = call.get_flag("migrate"),
-      .may_exist = call.get_flag("may_exist") || !call.request.idempotency_key.empty()};
+  AttachmentOptions options{.name = get_target_name(call),
+                            .gateway_name = call.get_string("gateway"),
+                            .tcp_address = call.get_string("tcp"),
+                            .is_forced = call.get_flag("force"),
+                            .is_migrating = call.get_flag("migrate"),
+                            .may_exist = call.get_flag("may_exist")};
   if (call.arguments.contains("protocol")) {
     options.protocol =
         call.get_string("protocol") == "nbd" ? proto::PROTOCOL_NBD : proto::PROTOCOL_VHOST_USER;
@@ -156,21 +159,25 @@ Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
     return make_error(ErrorCode::kInvalidArgument, R"("force" excludes "migrate")");
   }
   if ((options.is_forced && options.may_exist) ||
-      (progress != CallProgress::kPending && !is_snapshot_name(options.name))) {
+      (progress != CallProgress::kFirstCopy && !is_snapshot_name(options.name))) {
     const Result<proto::VolumeInfo> volume = call.session.fetch_volume(options.name);
     if (!volume) {
       return forward_error(volume);
     }
     const bool is_holder = volume->holder() == options.gateway_name;
-    if (!is_holder && volume->standby() != options.gateway_name &&
-        (progress == CallProgress::kCompleted ||
-         (progress == CallProgress::kReattached && !volume->holder().empty()))) {
+    const bool is_member = is_holder || volume->standby() == options.gateway_name;
+    if (!is_member && (progress == CallProgress::kCompleted ||
+                       (progress == CallProgress::kReattached && !volume->holder().empty()))) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "a later command has superseded this attach of volume '{}'", options.name);
     }
     // A second forced attach would fence the guest that uses the first one's address.
-    options.is_forced &=
-        progress == CallProgress::kPending && (!is_holder || !volume->standby().empty());
+    if (may_have_taken_effect(progress) ||
+        (options.may_exist && is_holder && volume->standby().empty())) {
+      options.is_forced = false;
+    }
+    // An attachment from before the first copy is another caller's.
+    options.may_exist |= may_have_taken_effect(progress) || !is_member;
   }
   return attach_volume(call.session, options).map([&](const proto::ExportInfo& info) {
     return make_json_response(
@@ -215,7 +222,7 @@ Result<void> run_detach(const ApiCall& call) {
 
 Result<HttpResponse> handle_detach(const ApiCall& call) {
   return track_progress(call, [&](CallProgress progress) {
-    return (progress == CallProgress::kPending ? run_detach(call) : Result<void>())
+    return (may_have_taken_effect(progress) ? Result<void>() : run_detach(call))
         .map(respond_with_name(get_target_name(call)));
   });
 }

@@ -3,6 +3,7 @@
 import contextlib
 import socket
 
+import nbd
 import pytest
 from api_client import ApiClient
 from dev_cluster import MIB
@@ -106,6 +107,26 @@ def test_key_does_not_hide_a_detach_from_the_wrong_gateway(cluster, api):
         request = f"POST /v1/volumes/{name}/detach"
         for _ in range(2):
             assert send_with_key(api, request, gateway=gateway, force=is_forced) == expected_status
+
+
+def test_new_key_does_not_share_an_existing_attachment(cluster, api):
+    def request_attach(key, **options):
+        body = {"gateway": "gateway-1", **options}
+        return api.send_request("POST", "/v1/volumes/disk/attach", body, {"Idempotency-Key": key})
+
+    cluster.create_volume("disk", MIB)
+    old_address = request_attach("1").json["address"]
+    old_handle = connect_nbd(old_address)
+    assert request_attach("1").json["address"] == old_address
+    assert [request_attach("2").status for _ in range(2)] == [409, 409]
+
+    new_address = request_attach("3", force=True).json["address"]
+    assert new_address != old_address
+    with pytest.raises(nbd.Error):
+        write_range(old_handle, 0, NEW_BLOCK)
+    new_handle = connect_nbd(new_address)
+    assert request_attach("3", force=True).json["address"] == new_address
+    write_range(new_handle, 0, NEW_BLOCK)
 
 
 def test_may_exist_refuses_a_clone_of_a_trashed_volume_of_the_same_name(cluster, api):
