@@ -20,8 +20,6 @@ using Services = std::vector<Service>;
 
 /// etcd refuses a change of its members until they have been connected for 5 s.
 constexpr Duration kMemberChangeTimeout = std::chrono::seconds(30);
-/// How long a join lets another member reconnect before it removes that member.
-constexpr Duration kDeadMemberTimeout = std::chrono::seconds(12);
 constexpr Duration kIdCheckTimeout = std::chrono::seconds(5);
 
 /// Checks what it can before it writes anything.
@@ -106,7 +104,7 @@ class Joiner {
   /// A member without data either founds the etcd cluster, or replaces a member of a running one.
   [[nodiscard]] Result<Service> set_up_etcd(const ClusterConfig& config, std::size_t index) const {
     const std::filesystem::path directory = std::filesystem::absolute(options_.etcd_directory);
-    Service service = make_etcd_service(config, index, directory);
+    Service service = make_etcd_service(config, index, directory, invitation_.etcd_token);
     if (std::filesystem::exists(directory / "member/wal")) {
       return service;
     }
@@ -121,7 +119,7 @@ class Joiner {
     const auto try_registration = [&](Duration /*timeout*/) {
       const auto peer_urls = register_etcd_member(**peer, config, index);
       if (peer_urls) {
-        service = make_etcd_service(config, index, directory, *peer_urls);
+        service = make_etcd_service(config, index, directory, invitation_.etcd_token, *peer_urls);
       } else if (is_transient_error(peer_urls.error()) &&
                  std::chrono::steady_clock::now() >= removal_time) {
         for (const std::string& url : remove_dead_etcd_members(**peer, config, member_ids)

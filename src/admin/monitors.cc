@@ -7,6 +7,7 @@
 
 #include "admin/polling.h"
 #include "base/host_port.h"
+#include "deploy/etcd_membership.h"
 #include "io/socket_address.h"
 #include "protocol/messages/machine_methods.h"
 #include "protocol/messages/upgrade_methods.h"
@@ -145,15 +146,22 @@ Result<std::string> add_monitor(Session& session, const std::string& address) {
 }
 
 Result<void> exclude_absent_monitors(Session& session) {
-  const Result<MonitorSurvey> survey = survey_monitors(session);
-  if (!survey) {
-    return forward_error(survey);
+  Result<MonitorSurvey> survey;
+  const auto describe_down_monitors = [](const MonitorSurvey& present) {
+    const auto down_count = std::ranges::count(present.states, MonitorState::kDown);
+    return down_count == 0 ? PendingWork() : fmt::format("{} are down", down_count);
+  };
+  // A monitor that has just joined would lose its etcd member.
+  const Result<void> are_all_up = poll_condition(session.get_front_end(), "the monitors to start",
+                                                 kDeadMemberTimeout, [&](Duration /*timeout*/) {
+                                                   survey = survey_monitors(session);
+                                                   return survey.map(describe_down_monitors);
+                                                 });
+  if (are_all_up || !survey) {
+    return survey.map(kIgnoreReply);
   }
   const std::vector<MonitorState>& states = survey->states;
   const std::vector<std::string>& addresses = survey->monitors.addresses;
-  if (std::ranges::count(states, MonitorState::kDown) == 0) {
-    return {};
-  }
   for (std::size_t index = 0; index < states.size(); ++index) {
     if (states[index] == MonitorState::kDown) {
       session.get_front_end().show_warning(

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "deploy/etcd_token.h"
 #include "placement/map_history.h"
 #include "protocol/messages/monitor_methods.h"
 
@@ -83,6 +84,12 @@ Result<proto::VolumeInfo> Session::fetch_volume(const VolumeReference& reference
       .and_then([&](const proto::VolumeInfo& volume) {
         return reference.check_identity(volume).map([&] { return volume; });
       });
+}
+
+void Session::record_leader_reply() {
+  if (!std::exchange(has_leader_replied_, true)) {
+    discard_etcd_token(config_);
+  }
 }
 
 void Session::show_wait_notice() const {

@@ -113,7 +113,11 @@ class Session {
                              Duration timeout) {
     Request attributed = request;
     add_user_name(attributed, user_name_);
-    return call_method(monitors_, method, attributed, timeout).map_error(explain_monitor_error);
+    Result<Reply> reply = call_method(monitors_, method, attributed, timeout);
+    if (reply) {
+      record_leader_reply();
+    }
+    return std::move(reply).map_error(explain_monitor_error);
   }
 
   template <typename Request, typename Reply>
@@ -144,6 +148,7 @@ class Session {
     });
   }
 
+  void record_leader_reply();
   void show_wait_notice() const;
   static Error explain_monitor_error(Error error);
 
@@ -152,6 +157,7 @@ class Session {
   std::unique_ptr<ClusterRuntime> runtime_;
   MonitorChannel monitors_;
   std::string user_name_;
+  bool has_leader_replied_ = false;
   mutable std::uint64_t next_request_token_ = 0;
 };
 

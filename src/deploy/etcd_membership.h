@@ -10,6 +10,9 @@
 
 namespace kobalt {
 
+/// How long a command lets a member start or reconnect before it removes that member.
+inline constexpr Duration kDeadMemberTimeout = std::chrono::seconds(12);
+
 /// Returns a member other than that at `own_url` which serves requests. There is none until a
 /// majority of a new etcd cluster has started. Blocks.
 Result<std::optional<EtcdEndpoint>> find_serving_etcd_member(const ClusterConfig& config,
@@ -32,8 +35,9 @@ Result<std::vector<std::string>> remove_dead_etcd_members(const EtcdEndpoint& pe
                                                           const ClusterConfig& config,
                                                           const std::set<std::string>& member_ids);
 
-/// Removes the members that have never started. After etcd was founded again, the data of the old
-/// one would otherwise be admitted under such a member's id. Blocks, and may be repeated.
+/// Removes the members that have never started. After etcd was founded again with the same token,
+/// the data of the old one would otherwise be admitted under such a member's id. Blocks, and may be
+/// repeated.
 Result<void> remove_unstarted_etcd_members(const ClusterConfig& config);
 
 /// Removes the member with the client URL `url`, through another one. Blocks, and may be repeated.

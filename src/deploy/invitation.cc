@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/text_file.h"
+#include "deploy/etcd_token.h"
 #include "security/credential_codec.h"
 
 namespace kobalt {
@@ -55,8 +56,11 @@ Result<Invitation> create_invitation(const ClusterConfig& config, PeerRole role,
       .and_then([&](const Authority& authority) {
         return issue_credential_files(authority, role, config, id);
       })
-      .map([&](CredentialFiles files) {
-        return Invitation{role, invited_config, std::move(files)};
+      .and_then([&](const CredentialFiles& files) {
+        return (role == PeerRole::kMonitor ? obtain_etcd_token(config) : std::string())
+            .map([&](const std::string& etcd_token) {
+              return Invitation{role, invited_config, files, etcd_token};
+            });
       });
 }
 
@@ -67,7 +71,8 @@ Result<void> save_invitation(const Invitation& invitation, const std::filesystem
   }
   const Json json{{"role", get_role_name(invitation.role)},
                   {"config", format_cluster_config(invitation.config)},
-                  {"files", invitation.files}};
+                  {"files", invitation.files},
+                  {"etcd_token", invitation.etcd_token}};
   return write_private_file(path, json.dump(2) + '\n');
 }
 
@@ -90,7 +95,7 @@ Result<Invitation> load_invitation(const std::filesystem::path& path) {
     return Invitation{
         *role,
         replace_local_settings(*config, *role == PeerRole::kGateway ? config->gateway_name : ""),
-        files};
+        files, json.value("etcd_token", "")};
   } catch (const Json::exception&) {
     return malformed;  // The exception's message can contain a key.
   }

@@ -15,6 +15,8 @@ struct Invitation {
   /// Without the settings that are specific to the inviting machine. A gateway's has its name.
   ClusterConfig config;
   CredentialFiles files;
+  /// For a monitor; see etcd_token.h. Empty in an invitation of release 0.1.0.
+  std::string etcd_token;
 };
 
 /// Issues a new credential. Requires this machine to hold the cluster's authority. Exactly the role

@@ -20,7 +20,7 @@ std::string get_etcd_peer_url(const std::string& client_url) {
 }
 
 Service make_etcd_service(const ClusterConfig& config, std::size_t monitor_index,
-                          const std::string& data_directory,
+                          const std::string& data_directory, const std::string& etcd_token,
                           const std::set<std::string>& peer_urls) {
   std::vector<EtcdMember> members;
   members.reserve(config.etcd_endpoints.size());
@@ -33,7 +33,8 @@ Service make_etcd_service(const ClusterConfig& config, std::size_t monitor_index
   });
   Service service{"kobalt-etcd", "etcd",
                   make_etcd_arguments(config, members, own_member, data_directory)};
-  service.arguments.push_back(fmt::format("--initial-cluster-token={:016x}", config.cluster_id));
+  service.arguments.push_back(
+      fmt::format("--initial-cluster-token={:016x}{}", config.cluster_id, etcd_token));
   if (!peer_urls.empty()) {
     service.arguments.emplace_back("--initial-cluster-state=existing");
   }

@@ -23,8 +23,9 @@ std::string get_etcd_peer_url(const std::string& client_url);
 
 /// `monitor_index` selects the member's endpoint in `config`. `peer_urls` has the members of the
 /// running etcd cluster that it joins, and is empty if it founds one with all the others.
+/// `etcd_token` is that of the invitation.
 Service make_etcd_service(const ClusterConfig& config, std::size_t monitor_index,
-                          const std::string& data_directory,
+                          const std::string& data_directory, const std::string& etcd_token,
                           const std::set<std::string>& peer_urls = {});
 
 /// The services that have been set up beside one configuration file.

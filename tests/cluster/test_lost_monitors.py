@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from dev_cluster import MIB, TIMEOUT_SECONDS, wait_until
@@ -76,9 +77,14 @@ def test_recover_on_a_current_etcd_removes_a_member_that_never_started(deploymen
     assert etcd.wait(TIMEOUT_SECONDS) != 0
 
 
-def recreate_etcd_without_monitor_3(deployment):
+def recreate_etcd_without_monitor_3(deployment, reuses_token=False):
     """Returns the ended processes of the former monitors. Monitor 3 keeps its data."""
     monitors = start_monitors_and_server(deployment, 3)
+    if reuses_token:
+        invitation = json.loads((deployment.directory / "monitor-1.invitation").read_text())
+        token_path = deployment.directory / "admin" / "credentials" / "etcd-token"
+        token_path.touch(mode=0o600)
+        token_path.write_text(invitation["etcd_token"])
     for process in monitors[3].values():
         process.kill()
         process.wait()
@@ -89,8 +95,38 @@ def recreate_etcd_without_monitor_3(deployment):
     return monitors
 
 
-def test_etcd_member_that_missed_a_recovery_is_refused(deployment):
+def test_old_etcd_member_is_refused_before_the_recovery(deployment):
     monitors = recreate_etcd_without_monitor_3(deployment)
+    wait_until(
+        lambda: "wiped" in deployment.run_kobalt("admin", "status", check=False).stderr,
+        "the new etcd serves",
+    )
+    log_path = deployment.directory / "old-etcd.log"
+    old_etcd = deployment.start_process(monitors[3]["kobalt-etcd"].args, log_path)
+    wait_until(lambda: "cluster ID mismatch" in log_path.read_text(), "the old member is refused")
+    deployment.run_kobalt("admin", "cluster", "recover", f"--timeout={TIMEOUT_SECONDS}s")
+    deployment.destroy_monitor(3, {"kobalt-etcd": old_etcd})
+    deployment.start_monitor(3)
+    wait_until(lambda: has_volume(deployment), "the catalog is kept")
+    wait_until(lambda: not deployment.query_json("status")["down_monitors"], "all are up")
+
+
+def test_recover_spares_a_monitor_that_is_joining(deployment):
+    recreate_etcd_without_monitor_3(deployment)
+    shutil.rmtree(deployment.directory / "monitor-3")
+    services = json.loads(join_without_starting(deployment, 3).stdout)["services"]
+    with ThreadPoolExecutor() as executor:
+        arguments = ("admin", "cluster", "recover", f"--timeout={TIMEOUT_SECONDS}s")
+        recovery = executor.submit(deployment.run_kobalt, *arguments)
+        wait_until(lambda: has_volume(deployment), "the catalog is recovered")
+        for service in services:
+            deployment.start_process(service["command"], deployment.directory / "late.log")
+        assert "Monitor" not in recovery.result().stderr
+    wait_until(lambda: not deployment.query_json("status")["down_monitors"], "all are up")
+
+
+def test_etcd_member_that_missed_a_recovery_is_refused(deployment):
+    monitors = recreate_etcd_without_monitor_3(deployment, reuses_token=True)
     recovery = deployment.run_kobalt("admin", "cluster", "recover", f"--timeout={TIMEOUT_SECONDS}s")
     assert f"{deployment.get_address(3)}:7400 is down" in recovery.stderr
 
