@@ -3,10 +3,12 @@
 import errno
 import os
 import socket
+import time
 
 import nbd
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, TIMEOUT_SECONDS, wait_until
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
+from gateway_support import choose_tcp_address
 from verified_load import (
     NEW_BLOCK,
     OLD_BLOCK,
@@ -161,6 +163,23 @@ def test_write_of_a_closed_connection_does_not_wait_for_a_handover(migration):
     write_range(destination, 0, NEW_BLOCK)
     cluster.resume_processes("gateway-1")
     assert read_range(connect_nbd(uris[0]), 0, BLOCK_BYTES) == NEW_BLOCK
+
+
+def test_write_of_a_disconnected_tcp_client_does_not_wait_for_a_handover(start_cluster):
+    cluster = start_cluster(servers=3, gateways=2)
+    cluster.create_volume("disk", VOLUME_BYTES)
+    uri = cluster.attach_volume("disk", "--tcp", choose_tcp_address(cluster))
+    source, destination = connect_nbd(uri), connect_nbd(share_volume(cluster))
+    write_range(destination, 0, OLD_BLOCK)
+    cluster.pause_processes("gateway-1")
+    start_write(source, 0, OLD_BLOCK)
+    source.aio_disconnect()
+    close_connection(source)
+    write_range(destination, 0, NEW_BLOCK)
+    cluster.resume_processes("gateway-1")
+    # A new connection to the source would remove the closed one.
+    time.sleep(STALL_SECONDS)
+    assert read_range(destination, 0, BLOCK_BYTES) == NEW_BLOCK
 
 
 def test_fence_of_an_interrupted_write_survives_a_restart(migration):

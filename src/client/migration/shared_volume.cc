@@ -186,7 +186,9 @@ void SharedVolume::continue_drain() {
   const TimePoint paid_time =
       std::max(drain_start_time_, attachment_->get_rate_limit().get_admission_time());
   const bool is_busy = operations_.has_running_operations();
-  if (const TimePoint deadline = paid_time + (is_busy ? drain_timeout_ : Duration());
+  // An interrupted read starts again from its first byte, so a slow one would never complete.
+  const TimePoint progress_time = std::max(paid_time, attachment_->get_read_progress_time());
+  if (const TimePoint deadline = is_busy ? progress_time + drain_timeout_ : paid_time;
       now < deadline) {
     operations_.notify_when_idle();
     drain_timer_.start(deadline - now, [this] { schedule_step(); });

@@ -54,6 +54,9 @@ class AttachedVolume final : public Volume {
   /// See Attachment.
   void call_when_writable(Task task) { attachment_.call_when_writable(std::move(task)); }
   [[nodiscard]] RateLimit& get_rate_limit() { return admission_.get_rate_limit(); }
+  [[nodiscard]] TimePoint get_read_progress_time() const {
+    return transfer_.get_read_progress_time();
+  }
   void set_fence_handler(Task handler) { attachment_.set_fence_handler(std::move(handler)); }
   void set_settings_handler(Attachment::SettingsHandler handler) {
     settings_handler_ = std::move(handler);

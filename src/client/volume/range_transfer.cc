@@ -21,8 +21,11 @@ void RangeTransfer::schedule_piece(ByteRange piece, Direction direction, Functio
   const TimePoint now = get_time();
   const bool is_covered = allowance_.covers_transfer(piece.size_bytes, now);
   allowance_.start_transfer(piece.size_bytes, now);
-  auto finish = [this, callback = std::move(callback)](Result<T> result) mutable {
+  auto finish = [this, direction, callback = std::move(callback)](Result<T> result) mutable {
     allowance_.finish_transfer(get_time());
+    if (direction == Direction::kRead) {
+      read_progress_time_ = get_time();
+    }
     callback(std::move(result));
   };
   if (is_covered) {

@@ -35,6 +35,9 @@ class RangeTransfer {
 
   void write_range(ByteRange range, Buffer data, Callback<void> callback);
 
+  /// Returns when a large piece of a read last completed.
+  [[nodiscard]] TimePoint get_read_progress_time() const { return read_progress_time_; }
+
  private:
   [[nodiscard]] TimePoint get_time() const {
     return blocks_.get_attachment().get_loop().get_time();
@@ -56,6 +59,7 @@ class RangeTransfer {
   BlockWriter& writer_;
   PerDirection<LinkScheduler>& links_;
   BurstAllowance allowance_;
+  TimePoint read_progress_time_ = TimePoint::min();
   Lifetime lifetime_;
 };
 

@@ -110,9 +110,20 @@ void Connection::abandon_if_closed() {
   }
 }
 
+bool Connection::is_draining_input() const {
+  return is_tcp() && !is_abandoned_ && backlog_.empty() &&
+         (state_ == State::kRequestHeader || state_ == State::kWritePayload) &&
+         stream_->is_peer_closed();
+}
+
 bool Connection::is_closed() const {
   // After NBD_CMD_DISC a client may shut down its sending side, which on TCP looks like a close.
-  return (state_ != State::kDisconnecting || !is_tcp()) && stream_->is_peer_closed();
+  // If it has died instead, its writes must not follow those of a migration's other side.
+  const Volume& volume = executor_.get_volume();
+  const bool may_be_half_closed = state_ == State::kDisconnecting && is_tcp() &&
+                                  !volume.has_other_writer_since(0) &&
+                                  volume.get_generation() == disconnect_generation_;
+  return !may_be_half_closed && stream_->is_peer_closed();
 }
 
 void Connection::handle_bytes(ByteSpan bytes) {
@@ -220,6 +231,7 @@ void Connection::handle_request_header() {
     state_ = State::kFailed;
   } else if (request->command == Command::kDisconnect) {
     state_ = State::kDisconnecting;
+    disconnect_generation_ = executor_.get_volume().get_generation();
     owner_.release_connection(*this);
     // The client may shut down its sending side now, which must not discard the pending replies.
     stream_->set_receive_paused(true);
@@ -235,7 +247,8 @@ bool Connection::charge_request() {
   // A write that another connection repeats after this one could revert it.
   const bool must_wait = block_request.is_mutation() && !has_repeated_requests() &&
                          (is_resuming_ || owner_.has_repeated_requests());
-  if (must_wait || !executor_.get_memory().try_charge(cost_bytes)) {
+  if (must_wait || owner_.has_draining_connection() ||
+      !executor_.get_memory().try_charge(cost_bytes)) {
     memory_timer_.schedule_retry([this] { resume_input(); });
     return false;
   }

@@ -42,6 +42,8 @@ class ConnectionOwner {
   virtual bool mark_overlapped_writes(ByteRange range) = 0;
   /// Returns whether Connection::has_repeated_requests holds for any connection.
   [[nodiscard]] virtual bool has_repeated_requests() const = 0;
+  /// Returns whether Connection::is_draining_input holds for any connection.
+  [[nodiscard]] virtual bool has_draining_connection() const = 0;
   /// Must destroy the connection.
   virtual void remove_connection(const Connection& connection) = 0;
 };
@@ -72,6 +74,9 @@ class Connection final : private StreamHandler, private RequestSource {
   /// If the client has closed the connection, makes its running requests orphans and drops all
   /// later ones. It still reads on, to find NBD_CMD_DISC.
   void abandon_if_closed();
+  /// Whether a TCP client has stopped sending, and the rest of its input is being read. Only that
+  /// shows whether it has closed the connection or awaits its replies.
+  [[nodiscard]] bool is_draining_input() const;
 
   [[nodiscard]] bool has_pending_requests() const { return executing_bytes_ > 0; }
   [[nodiscard]] const Stream& get_stream() const { return *stream_; }
@@ -149,6 +154,8 @@ class Connection final : private StreamHandler, private RequestSource {
   /// The part of `charged_bytes_` whose requests the executor has.
   std::size_t executing_bytes_ = 0;
   std::vector<PendingWrite> pending_writes_;
+  /// The volume's generation when NBD_CMD_DISC arrived.
+  Generation disconnect_generation_ = 0;
   std::uint32_t repeated_request_count_ = 0;
   /// The other connections of the earlier gateway may not exist yet.
   bool is_resuming_ = false;

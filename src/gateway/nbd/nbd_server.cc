@@ -87,9 +87,10 @@ void Server::abandon_closed_connections(const Connection& connection) {
   if (connections_.size() == 1) {
     return;
   }
-  // Any other connection gets here itself before it starts a request.
+  // Any other connection gets here itself before it starts a request. One over TCP may be only
+  // half-closed, so it continues until another connection starts a request.
   for (Connection& other : connections_) {
-    if (&other == &connection || other.has_pending_requests()) {
+    if (&other == &connection ? !other.is_tcp() : other.is_tcp() || other.has_pending_requests()) {
       other.abandon_if_closed();
     }
   }
@@ -105,6 +106,10 @@ bool Server::mark_overlapped_writes(ByteRange range) {
 
 bool Server::has_repeated_requests() const {
   return std::ranges::any_of(connections_, &Connection::has_repeated_requests);
+}
+
+bool Server::has_draining_connection() const {
+  return std::ranges::any_of(connections_, &Connection::is_draining_input);
 }
 
 void Server::remove_connection(const Connection& connection) {

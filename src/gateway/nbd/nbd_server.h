@@ -51,6 +51,7 @@ class Server final : private ConnectionOwner {
   void abandon_closed_connections(const Connection& connection) override;
   bool mark_overlapped_writes(ByteRange range) override;
   [[nodiscard]] bool has_repeated_requests() const override;
+  [[nodiscard]] bool has_draining_connection() const override;
   void remove_connection(const Connection& connection) override;
   /// Returns null if a limit is reached.
   Connection* add_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client);

@@ -421,6 +421,21 @@ TEST_F(NbdServerTest, HoldsWriteBehindRunningWriteOfConnectionWhoseCloseIsUnread
   EXPECT_EQ(volume.contents[0], 'b');
 }
 
+TEST_F(NbdServerTest, RunsWritesThatPrecedeTheUnreadDisconnectOfATcpClient) {
+  const TestClient& local = open_session();
+  client_id.clear_process();
+  server.set_tcp_names({"disk"});
+  TestClient& remote = open_session();
+  remote.is_closed = true;
+  local.send_write(1, "b");
+  remote.send_write(0, "a");
+  remote.send_request({.command = Command::kDisconnect});
+  scheduler.run_for(MemoryPool::kWaitTimeout);
+  volume.complete_all();
+  EXPECT_EQ(volume.contents.substr(0, 2), "ab");
+  EXPECT_EQ(remote.receive_simple_reply(), ErrorValue::kSuccess);
+}
+
 TEST_F(NbdServerTest, RefusesTcpClientUntilThePreviousOneIsClosed) {
   const TestClient& local = open_session();
   client_id.clear_process();
