@@ -165,11 +165,18 @@ def test_write_of_a_closed_connection_does_not_wait_for_a_handover(migration):
     assert read_range(connect_nbd(uris[0]), 0, BLOCK_BYTES) == NEW_BLOCK
 
 
-def test_write_of_a_disconnected_tcp_client_does_not_wait_for_a_handover(start_cluster):
+@pytest.fixture
+def tcp_migration(start_cluster):
+    """Like `migration`, but the source's URI is for TCP."""
     cluster = start_cluster(servers=3, gateways=2)
-    cluster.create_volume("disk", VOLUME_BYTES)
+    cluster.create_volume("disk", 32 * CHUNK_BYTES)
     uri = cluster.attach_volume("disk", "--tcp", choose_tcp_address(cluster))
-    source, destination = connect_nbd(uri), connect_nbd(share_volume(cluster))
+    return cluster, uri, share_volume(cluster)
+
+
+def test_write_of_a_disconnected_tcp_client_does_not_wait_for_a_handover(tcp_migration):
+    cluster, *uris = tcp_migration
+    source, destination = (connect_nbd(uri) for uri in uris)
     write_range(destination, 0, OLD_BLOCK)
     cluster.pause_processes("gateway-1")
     start_write(source, 0, OLD_BLOCK)
@@ -179,6 +186,46 @@ def test_write_of_a_disconnected_tcp_client_does_not_wait_for_a_handover(start_c
     cluster.resume_processes("gateway-1")
     # A new connection to the source would remove the closed one.
     time.sleep(STALL_SECONDS)
+    assert read_range(destination, 0, BLOCK_BYTES) == NEW_BLOCK
+
+
+def test_write_of_a_tcp_client_that_died_with_unsent_data_is_dropped(tcp_migration):
+    cluster, *uris = tcp_migration
+    source, destination = (connect_nbd(uri) for uri in uris)
+    write_range(destination, 0, OLD_BLOCK)
+    cluster.pause_processes("gateway-2")
+    # More than the sockets' buffers and the gateway's limit of pending requests hold.
+    data = OLD_BLOCK * (CHUNK_BYTES // BLOCK_BYTES)
+    cookies = [start_write(source, index * CHUNK_BYTES, data) for index in range(32)]
+    is_completed(source, cookies[0], 1)
+    cluster.pause_processes("gateway-1")
+    close_connection(source)
+    cluster.resume_processes("gateway-2")
+    write_range(destination, 0, NEW_BLOCK)
+    cluster.resume_processes("gateway-1")
+    time.sleep(STALL_SECONDS)
+    assert read_range(destination, 0, BLOCK_BYTES) == NEW_BLOCK
+
+
+@pytest.mark.parametrize("is_structured", [False, True], ids=["simple", "structured"])
+def test_tcp_client_writes_after_each_handover(tcp_migration, is_structured):
+    cluster, source_uri, destination_uri = tcp_migration
+    source, destination = nbd.NBD(), connect_nbd(destination_uri)
+    source.set_request_structured_replies(is_structured)
+    source.connect_uri(source_uri)
+    for index in range(10):
+        block = bytes([index + 1]) * BLOCK_BYTES
+        write_range(source, 0, block)
+        assert read_range(destination, 0, BLOCK_BYTES) == block
+        assert read_range(source, 0, BLOCK_BYTES) == block
+
+    # NBD_CMD_DISC is followed by a shutdown of the sending side, which is not a close.
+    write_range(destination, 0, OLD_BLOCK)
+    cluster.pause_processes("gateway-1")
+    cookie = start_write(source, 0, NEW_BLOCK)
+    source.aio_disconnect()
+    cluster.resume_processes("gateway-1")
+    assert is_completed(source, cookie, TIMEOUT_SECONDS)
     assert read_range(destination, 0, BLOCK_BYTES) == NEW_BLOCK
 
 

@@ -45,13 +45,20 @@ void ReplayQueue::start_operation(Volume& volume, Operation operation) {
   run_operation(volume, free_, free_.begin());
 }
 
-void ReplayQueue::start_waiting_operations(Volume& volume, bool may_write) {
+bool ReplayQueue::start_waiting_operations(Volume& volume, bool may_write) {
+  bool has_unconfirmed_write = false;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto operation = next++;
-    if ((may_write || !operation->is_write()) && !overlaps_earlier_write(*operation, operation)) {
+    if (operation->is_write() && !may_write) {
+      continue;
+    }
+    if (operation->is_write() && !operation->confirm_liveness()) {
+      has_unconfirmed_write = true;
+    } else if (!overlaps_earlier_write(*operation, operation)) {
       run_operation(volume, waiting_, operation);
     }
   }
+  return has_unconfirmed_write;
 }
 
 void ReplayQueue::interrupt_operations() {

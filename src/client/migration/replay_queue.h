@@ -25,14 +25,16 @@ class ReplayQueue {
     Buffer data;
     std::variant<Callback<void>, Callback<Buffer>, Callback<std::vector<AllocationExtent>>>
         callback;
-    /// May be empty.
+    /// Both may be empty.
     CancellationCheck cancellation_check;
+    LivenessCheck liveness_check;
     /// It was started on an earlier attachment.
     bool is_interrupted = false;
     bool is_stalled = false;
 
     [[nodiscard]] bool is_write() const { return kind == Kind::kWrite || kind == Kind::kDiscard; }
     [[nodiscard]] bool is_cancelled() const { return cancellation_check && cancellation_check(); }
+    [[nodiscard]] bool confirm_liveness() const { return !liveness_check || liveness_check(); }
   };
 
   /// `fence_handler` runs when an operation fails with kFenced. If it returns true, the operation
@@ -44,8 +46,9 @@ class ReplayQueue {
   /// `volume` must run no callback after this object is destroyed.
   void start_operation(Volume& volume, Operation operation);
   void hold_operation(Operation operation) { waiting_.push_back(std::move(operation)); }
-  /// Starts the waiting operations, except for the writes unless `may_write`.
-  void start_waiting_operations(Volume& volume, bool may_write);
+  /// Starts the waiting operations, except for the writes unless `may_write`. Returns whether a
+  /// write waits for its liveness check.
+  bool start_waiting_operations(Volume& volume, bool may_write);
   /// Makes the running operations wait again. Their volume has been destroyed.
   void interrupt_operations();
   void fail_waiting_operations(const Error& error);

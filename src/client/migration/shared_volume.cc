@@ -21,6 +21,7 @@ constexpr Duration kYieldTimeout = std::chrono::milliseconds(500);
 constexpr Duration kReplayDelay = std::chrono::seconds(2);
 /// The monitors answer a watch four times in this time. Without them nobody can attach again.
 constexpr Duration kMaxContactAge = std::chrono::seconds(1);
+constexpr Duration kLivenessPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kWatchTimeout = std::chrono::seconds(5);
 constexpr Duration kWatchRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kLeaveTimeout = std::chrono::seconds(10);
@@ -39,6 +40,7 @@ SharedVolume::SharedVolume(Attacher& attacher, const proto::VolumeInfo& volume,
       hold_timer_(attacher.get_loop()),
       yield_timer_(attacher.get_loop()),
       drain_timer_(attacher.get_loop()),
+      liveness_timer_(attacher.get_loop()),
       replay_timer_(attacher.get_loop()) {
   if (attachment) {
     adopt_attachment(std::move(attachment), volume);
@@ -77,9 +79,10 @@ void SharedVolume::get_allocation(std::uint64_t offset_bytes, std::uint64_t size
   submit_operation({Kind::kAllocation, offset_bytes, size_bytes, {}, std::move(callback)});
 }
 
-void SharedVolume::submit_cancellable(CancellationCheck&& is_cancelled,
+void SharedVolume::submit_cancellable(CancellationCheck&& is_cancelled, LivenessCheck&& is_alive,
                                       absl::FunctionRef<void()> submit) {
   cancellation_check_ = std::move(is_cancelled);
+  liveness_check_ = std::move(is_alive);
   submit();
 }
 
@@ -97,8 +100,9 @@ void SharedVolume::suspend_volume(Callback<void> callback) {
 
 void SharedVolume::submit_operation(ReplayQueue::Operation operation) {
   operation.cancellation_check = std::exchange(cancellation_check_, nullptr);
+  operation.liveness_check = std::exchange(liveness_check_, nullptr);
   if (state_ == State::kHolding && !final_error_ && !is_fence_unresolved() &&
-      (!operation.is_write() || is_writer())) {
+      (!operation.is_write() || (is_writer() && operation.confirm_liveness()))) {
     operations_.start_operation(*attachment_, std::move(operation));
   } else {
     operations_.hold_operation(std::move(operation));
@@ -154,7 +158,7 @@ void SharedVolume::step_holder() {
       (attachment_->is_fenced() && is_shared()) || (is_fence_unresolved() && final_error_)) {
     drop_attachment();
   } else if (is_finishing_writes()) {
-    operations_.start_waiting_operations(*attachment_, true);
+    start_waiting_operations();
     if (!is_finishing_writes()) {
       detach_attachment();
     }
@@ -162,7 +166,7 @@ void SharedVolume::step_holder() {
     detach_attachment();
   } else if (!final_error_ && !is_fence_unresolved()) {
     if (state_ == State::kHolding || !should_hand_over()) {
-      operations_.start_waiting_operations(*attachment_, is_writer());
+      start_waiting_operations();
       state_ = should_hand_over() ? State::kDraining : State::kHolding;
       drain_start_time_ = attacher_.get_loop().get_time();
     }
@@ -172,12 +176,24 @@ void SharedVolume::step_holder() {
   }
 }
 
+void SharedVolume::start_waiting_operations() {
+  liveness_timer_.cancel();
+  if (operations_.start_waiting_operations(*attachment_, is_writer())) {
+    liveness_deadline_ =
+        liveness_deadline_.value_or(attacher_.get_loop().get_time() + kHandOverStallTimeout);
+    liveness_timer_.start(kLivenessPollInterval, [this] { schedule_step(); });
+  }
+}
+
 bool SharedVolume::should_hand_over() const {
+  const TimePoint now = attacher_.get_loop().get_time();
+  if (liveness_timer_.is_pending() && now < liveness_deadline_) {
+    return false;
+  }
   // A write needs a new attachment unless this client is the writer.
   return ((operations_.has_waiting_writes() && !is_writer()) ||
           (volume_.is_handover_requested() && !hold_timer_.is_pending())) &&
-         attacher_.get_loop().get_time() - contact_time_ < kMaxContactAge &&
-         !operations_.has_stalled_writes();
+         now - contact_time_ < kMaxContactAge && !operations_.has_stalled_writes();
 }
 
 void SharedVolume::continue_drain() {
@@ -295,6 +311,7 @@ void SharedVolume::adopt_attachment(std::unique_ptr<AttachedVolume> attachment,
   }
   drain_timeout_ = kHandOverStallTimeout;
   replay_timer_.cancel();
+  liveness_deadline_.reset();
   grow_volume(volume.size_bytes());
   // The reply to the running watch may be older than `volume`.
   watch_.reset();

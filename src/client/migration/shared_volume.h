@@ -40,7 +40,7 @@ class SharedVolume final : public Volume {
                      Callback<void> callback) override;
   void get_allocation(std::uint64_t offset_bytes, std::uint64_t size_bytes,
                       Callback<std::vector<AllocationExtent>> callback) override;
-  void submit_cancellable(CancellationCheck&& is_cancelled,
+  void submit_cancellable(CancellationCheck&& is_cancelled, LivenessCheck&& is_alive,
                           absl::FunctionRef<void()> submit) override;
   void drain_replication(Callback<void> callback) override;
   void detach_volume(Callback<void> callback) override;
@@ -69,6 +69,7 @@ class SharedVolume final : public Volume {
   void run_step();
   void step_holder();
   void step_standby();
+  void start_waiting_operations();
 
   [[nodiscard]] bool should_attach() const;
   void request_handover();
@@ -109,8 +110,9 @@ class SharedVolume final : public Volume {
   /// Once set, every operation fails with it.
   std::optional<Error> final_error_;
   ReplayQueue operations_;
-  /// That of the operation that is being submitted.
+  /// Those of the operation that is being submitted.
   CancellationCheck cancellation_check_;
+  LivenessCheck liveness_check_;
   std::unique_ptr<AttachedVolume> attachment_;
 
   /// Present while a watch is running. Resetting it discards the reply.
@@ -121,6 +123,8 @@ class SharedVolume final : public Volume {
   /// Limits the requests for a handover to one per reply to a watch.
   bool has_requested_handover_ = false;
 
+  /// Until then, a write of this attachment that waits for its liveness check delays a handover.
+  std::optional<TimePoint> liveness_deadline_;
   TimePoint drain_start_time_;
   Duration drain_timeout_ = kHandOverStallTimeout;
 
@@ -134,6 +138,8 @@ class SharedVolume final : public Volume {
   /// Pending while the other client has the right to the next attachment.
   Timer yield_timer_;
   Timer drain_timer_;
+  /// Pending while a write waits for its liveness check.
+  Timer liveness_timer_;
   /// Pending while the operations that a handover has interrupted do not ask for the next one.
   Timer replay_timer_;
   Lifetime lifetime_;

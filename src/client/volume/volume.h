@@ -24,6 +24,9 @@ struct AllocationExtent {
 
 /// Returns whether the submitter of a pending operation has gone. Once true, it stays true.
 using CancellationCheck = std::function<bool()>;
+/// Returns whether the submitter of a write is known to have existed after the present attachment
+/// started. It is polled until it holds.
+using LivenessCheck = std::function<bool()>;
 
 /// The block interface: one attachment of a volume, with its origins, limits and migration beneath.
 /// Offsets and sizes are multiples of 512 bytes, unless ClientTuning::allows_unaligned_io.
@@ -71,8 +74,9 @@ class Volume {
 
   /// Calls `submit`, which submits one operation. If that has to wait for another attachment, and
   /// `is_cancelled` holds by then, it fails with kFailedPrecondition and does not start there.
+  /// A write or a discard starts on an attachment only once `is_alive` holds.
   virtual void submit_cancellable(CancellationCheck&& /*is_cancelled*/,
-                                  absl::FunctionRef<void()> submit) {
+                                  LivenessCheck&& /*is_alive*/, absl::FunctionRef<void()> submit) {
     submit();
   }
 

@@ -56,6 +56,8 @@ class RequestSource {
   /// Returns whether the client has gone, although the source has not been removed yet. May cost
   /// system calls.
   [[nodiscard]] virtual bool is_closed() const { return false; }
+  /// See LivenessCheck. Must not remove the source.
+  virtual bool confirm_liveness() { return true; }
 };
 
 /// Runs the requests of all connections to one volume.

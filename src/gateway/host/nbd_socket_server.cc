@@ -1,10 +1,28 @@
 #include "gateway/host/nbd_socket_server.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include <utility>
 
-#include "io/socket_stream.h"
-
 namespace kobalt {
+namespace {
+
+/// Returns an empty check for a client on a Unix socket, whose close is visible at once.
+nbd::AcknowledgementCheck make_acknowledgement_check(const SocketStream& stream,
+                                                     const proto::ClientId& client) {
+  if (client.has_process()) {
+    return {};
+  }
+  return [&stream] {
+    int unacknowledged_bytes = 0;
+    return stream.get_queued_bytes() == 0 &&
+           ::ioctl(stream.get_descriptor(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
+           unacknowledged_bytes == 0;
+  };
+}
+
+}  // namespace
 
 NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resources,
                                  Buffer receive_buffer, proto::LocalExport state, Volume& volume,
@@ -17,11 +35,15 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
               resources.connection_memory),
       listeners_(loop, resources.socket_group,
                  [this](FileDescriptor socket, const proto::ClientId& client) {
-                   server_.accept_connection(make_stream(std::move(socket)), client);
+                   auto stream = make_stream(std::move(socket));
+                   auto check = make_acknowledgement_check(*stream, client);
+                   server_.accept_connection(std::move(stream), client, std::move(check));
                  }) {
   state_.clear_clients();
   for (SuspendedConnection& connection : handoff_.take_connections(state_)) {
-    server_.resume_connection(make_stream(std::move(connection.socket)), connection.session);
+    auto stream = make_stream(std::move(connection.socket));
+    auto check = make_acknowledgement_check(*stream, connection.session.client());
+    server_.resume_connection(std::move(stream), connection.session, std::move(check));
   }
 }
 
@@ -62,7 +84,7 @@ void NbdSocketServer::suspend_serving() {
   server_.suspend_connections();
 }
 
-std::unique_ptr<Stream> NbdSocketServer::make_stream(FileDescriptor socket) {
+std::unique_ptr<SocketStream> NbdSocketServer::make_stream(FileDescriptor socket) {
   auto stream = std::make_unique<SocketStream>(loop_, receive_buffer_);
   stream->adopt_socket(std::move(socket));
   return stream;

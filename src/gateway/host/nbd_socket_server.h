@@ -3,6 +3,7 @@
 #include "gateway/host/server_resources.h"
 #include "gateway/host/socket_listeners.h"
 #include "gateway/nbd/nbd_server.h"
+#include "io/socket_stream.h"
 
 namespace kobalt {
 
@@ -22,7 +23,7 @@ class NbdSocketServer final : public ExportServer {
   void suspend_serving() override;
 
  private:
-  std::unique_ptr<Stream> make_stream(FileDescriptor socket);
+  std::unique_ptr<SocketStream> make_stream(FileDescriptor socket);
 
   LinuxEventLoop& loop_;
   ConnectionHandoff& handoff_;

@@ -21,13 +21,16 @@ std::size_t get_reply_cost_bytes(const Result<GuestReply>& reply) {
 }  // namespace
 
 Connection::Connection(EventLoop& loop, std::unique_ptr<Stream> stream, proto::ClientId client,
-                       ExportDescription description, Executor& executor, ConnectionOwner& owner)
+                       AcknowledgementCheck is_output_acknowledged, ExportDescription description,
+                       Executor& executor, ConnectionOwner& owner)
     : stream_(std::move(stream)),
       client_(std::move(client)),
       description_(std::move(description)),
       executor_(executor),
       owner_(owner),
       handshake_timer_(loop),
+      writer_(*stream_, features_),
+      probe_(std::move(is_output_acknowledged)),
       memory_timer_(loop),
       stall_timer_(loop) {
   stream_->set_handler(*this);
@@ -39,6 +42,8 @@ Connection::~Connection() {
 }
 
 void Connection::start_handshake() {
+  // The client answers the greeting before it sends a request.
+  probe_.mark_confirmed(executor_.get_volume().get_generation());
   handshake_.emplace(*stream_, description_, [this] { return owner_.admit_connection(*this); });
   handshake_timer_.start(kHandshakeTimeout, [this] { owner_.remove_connection(*this); });
 }
@@ -47,6 +52,7 @@ void Connection::resume_session(const proto::NbdSession& session) {
   description_.size_bytes = session.size_bytes();
   features_ = {session.has_structured_replies(), session.has_allocation_context()};
   stream_->send_bytes(to_byte_span(session.output()));
+  writer_.set_prefix_bytes(session.reply_prefix_bytes());
   expect_request_header();
   repeated_request_count_ = session.repeated_request_count();
   is_resuming_ = true;
@@ -75,6 +81,7 @@ std::optional<proto::NbdSession> Connection::save_session() const {
   session.set_has_structured_replies(features_.has_structured_replies);
   session.set_has_allocation_context(features_.has_allocation_context);
   session.set_repeated_request_count(repeated_request_count_);
+  session.set_reply_prefix_bytes(writer_.get_prefix_bytes());
   StringWriter input(*session.mutable_input());
   executor_.visit_pending_requests(*this, [&](const GuestRequest& request, const Buffer& payload) {
     input.write_bytes(encode_request(from_block_request(request)));
@@ -100,7 +107,7 @@ bool Connection::mark_overlapped_writes(ByteRange range) {
 }
 
 void Connection::abandon_if_closed() {
-  if (!is_abandoned_ && is_closed()) {
+  if (!is_abandoned_ && has_received_close()) {
     is_abandoned_ = true;
     executor_.remove_source(*this);
     pending_writes_.clear();
@@ -116,14 +123,33 @@ bool Connection::is_draining_input() const {
          stream_->is_peer_closed();
 }
 
-bool Connection::is_closed() const {
+bool Connection::has_received_close() const {
   // After NBD_CMD_DISC a client may shut down its sending side, which on TCP looks like a close.
-  // If it has died instead, its writes must not follow those of a migration's other side.
-  const Volume& volume = executor_.get_volume();
-  const bool may_be_half_closed = state_ == State::kDisconnecting && is_tcp() &&
-                                  !volume.has_other_writer_since(0) &&
-                                  volume.get_generation() == disconnect_generation_;
-  return !may_be_half_closed && stream_->is_peer_closed();
+  return (state_ != State::kDisconnecting || !is_tcp()) && stream_->is_peer_closed();
+}
+
+bool Connection::is_closed() const {
+  // NBD_CMD_DISC may still be unread. A probe distinguishes a close from such a shutdown.
+  return !probe_.is_enabled() && has_received_close();
+}
+
+bool Connection::confirm_liveness() {
+  const Generation generation = executor_.get_volume().get_generation();
+  const LivenessProbe::Outcome outcome = probe_.confirm_generation(generation, writer_);
+  if (outcome != LivenessProbe::Outcome::kExhausted) {
+    return outcome == LivenessProbe::Outcome::kConfirmed;
+  }
+  // One request has outlasted several handovers. No input hides a close unless receiving is paused.
+  if (backlog_.empty() && !probe_.poll_pending() && !stream_->is_peer_closed()) {
+    probe_.mark_confirmed(generation);
+    return true;
+  }
+  if (std::exchange(state_, State::kFailed) != State::kFailed) {
+    spdlog::warn("volume {}: closing an NBD connection: cannot confirm that its client is alive",
+                 description_.name);
+    memory_timer_.schedule_retry([this] { resume_input(); });
+  }
+  return false;
 }
 
 void Connection::handle_bytes(ByteSpan bytes) {
@@ -152,16 +178,17 @@ void Connection::handle_completion(const GuestRequest& block_request, Result<Gue
     pending_writes_.erase(std::ranges::find(pending_writes_, range, &PendingWrite::range));
   }
   release_bytes(cost_bytes - reply_cost_bytes);
-  unsent_replies_.add_reply(kSimpleReplyBytes + (reply ? reply->data.size() : 0), reply_cost_bytes);
-  const ReplyWriter writer(*stream_, features_);
+  unsent_replies_.add_reply(
+      kSimpleReplyBytes - writer_.get_prefix_bytes() + (reply ? reply->data.size() : 0),
+      reply_cost_bytes);
   if (!reply) {
-    writer.send_error(request, to_request_error(reply.error()));
+    writer_.send_error(request, to_request_error(reply.error()));
   } else if (request.command == Command::kRead) {
-    writer.send_data(request, std::move(reply->data));
+    writer_.send_data(request, std::move(reply->data));
   } else if (request.command == Command::kBlockStatus) {
-    writer.send_block_status(request, reply->extents);
+    writer_.send_block_status(request, reply->extents);
   } else {
-    writer.send_success(request);
+    writer_.send_success(request);
   }
   resume_input();
 }
@@ -231,7 +258,6 @@ void Connection::handle_request_header() {
     state_ = State::kFailed;
   } else if (request->command == Command::kDisconnect) {
     state_ = State::kDisconnecting;
-    disconnect_generation_ = executor_.get_volume().get_generation();
     owner_.release_connection(*this);
     // The client may shut down its sending side now, which must not discard the pending replies.
     stream_->set_receive_paused(true);
@@ -247,7 +273,8 @@ bool Connection::charge_request() {
   // A write that another connection repeats after this one could revert it.
   const bool must_wait = block_request.is_mutation() && !has_repeated_requests() &&
                          (is_resuming_ || owner_.has_repeated_requests());
-  if (must_wait || owner_.has_draining_connection() ||
+  // Further replies could keep the output of a probe unacknowledged indefinitely.
+  if (must_wait || probe_.poll_pending() || owner_.has_draining_connection() ||
       !executor_.get_memory().try_charge(cost_bytes)) {
     memory_timer_.schedule_retry([this] { resume_input(); });
     return false;
@@ -292,9 +319,9 @@ void Connection::dispatch_request() {
     error = {ErrorValue::kIoError, "a later attachment of the volume fenced this one"};
   }
   // A flush has no work, because every write that has been answered is durable already.
-  const ReplyWriter writer(*stream_, features_);
-  error ? writer.send_error(request_, *error) : writer.send_success(request_);
-  unsent_replies_.add_reply(kSimpleReplyBytes, block_request.get_cost_bytes());
+  unsent_replies_.add_reply(kSimpleReplyBytes - writer_.get_prefix_bytes(),
+                            block_request.get_cost_bytes());
+  error ? writer_.send_error(request_, *error) : writer_.send_success(request_);
 }
 
 void Connection::release_sent_replies() {

@@ -10,6 +10,7 @@
 #include "base/byte_range.h"
 #include "gateway/block/executor.h"
 #include "gateway/nbd/nbd_handshake.h"
+#include "gateway/nbd/nbd_liveness_probe.h"
 #include "gateway/nbd/nbd_reply_writer.h"
 #include "gateway/nbd/nbd_session.pb.h"
 #include "gateway/nbd/nbd_unsent_replies.h"
@@ -54,7 +55,8 @@ class Connection final : private StreamHandler, private RequestSource {
  public:
   /// `executor` and `owner` outlive this object. Call start_handshake or resume_session next.
   Connection(EventLoop& loop, std::unique_ptr<Stream> stream, proto::ClientId client,
-             ExportDescription description, Executor& executor, ConnectionOwner& owner);
+             AcknowledgementCheck is_output_acknowledged, ExportDescription description,
+             Executor& executor, ConnectionOwner& owner);
   ~Connection() override;
 
   void start_handshake();
@@ -108,6 +110,9 @@ class Connection final : private StreamHandler, private RequestSource {
   void handle_drain() override;
   void handle_completion(const GuestRequest& block_request, Result<GuestReply> reply) override;
   [[nodiscard]] bool is_closed() const override;
+  bool confirm_liveness() override;
+
+  [[nodiscard]] bool has_received_close() const;
 
   /// Removes from `input` as much as the budgets permit.
   void consume_bytes(ByteSpan& input);
@@ -139,6 +144,8 @@ class Connection final : private StreamHandler, private RequestSource {
   std::optional<Handshake> handshake_;
   Timer handshake_timer_;
   SessionFeatures features_;
+  ReplyWriter writer_;
+  LivenessProbe probe_;
 
   std::array<std::byte, kRequestHeaderBytes> header_{};
   Request request_;
@@ -154,8 +161,6 @@ class Connection final : private StreamHandler, private RequestSource {
   /// The part of `charged_bytes_` whose requests the executor has.
   std::size_t executing_bytes_ = 0;
   std::vector<PendingWrite> pending_writes_;
-  /// The volume's generation when NBD_CMD_DISC arrived.
-  Generation disconnect_generation_ = 0;
   std::uint32_t repeated_request_count_ = 0;
   /// The other connections of the earlier gateway may not exist yet.
   bool is_resuming_ = false;

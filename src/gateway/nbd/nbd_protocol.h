@@ -91,6 +91,7 @@ inline constexpr std::uint16_t kCommandFastZero = 1U << 4;
 inline constexpr std::uint16_t kReplyDone = 1U << 0;
 
 enum class ChunkType : std::uint16_t {
+  kNone = 0,
   kOffsetData = 1,
   kBlockStatus = 5,
   kError = (1U << 15) + 1,

@@ -15,24 +15,45 @@ constexpr std::size_t kExtentDescriptorBytes = 8;
 
 }  // namespace
 
+bool ReplyWriter::send_prefix_byte() {
+  // Every ErrorValue fits into the last two bytes of its field.
+  const auto prefix = features_.has_structured_replies
+                          ? encode_fields(kStructuredReplyMagic, kReplyDone)
+                          : encode_fields(kSimpleReplyMagic, std::uint16_t{0});
+  if (prefix_bytes_ >= prefix.size()) {
+    return false;
+  }
+  stream_.send_bytes(ByteSpan(prefix).subspan(prefix_bytes_++, 1));
+  return true;
+}
+
+void ReplyWriter::send_header(ByteSpan header) {
+  stream_.send_bytes(header.subspan(std::exchange(prefix_bytes_, 0)));
+}
+
 template <typename... Fields>
 void ReplyWriter::send_chunk_header(const Request& request, ChunkType type,
-                                    std::size_t trailing_bytes, Fields... fields) const {
-  const auto payload_bytes = static_cast<std::uint32_t>((sizeof(Fields) + ...) + trailing_bytes);
-  stream_.send_bytes(encode_fields(kStructuredReplyMagic, kReplyDone, type, request.cookie,
-                                   payload_bytes, fields...));
+                                    std::size_t trailing_bytes, Fields... fields) {
+  const auto payload_bytes =
+      static_cast<std::uint32_t>((sizeof(Fields) + ... + 0) + trailing_bytes);
+  send_header(encode_fields(kStructuredReplyMagic, kReplyDone, type, request.cookie, payload_bytes,
+                            fields...));
 }
 
-void ReplyWriter::send_simple_header(const Request& request, ErrorValue value) const {
-  stream_.send_bytes(encode_fields(kSimpleReplyMagic, value, request.cookie));
+void ReplyWriter::send_simple_header(const Request& request, ErrorValue value) {
+  send_header(encode_fields(kSimpleReplyMagic, value, request.cookie));
 }
 
-void ReplyWriter::send_success(const Request& request) const {
-  send_simple_header(request, ErrorValue::kSuccess);
+void ReplyWriter::send_success(const Request& request) {
+  if (features_.has_structured_replies && prefix_bytes_ > 0) {
+    send_chunk_header(request, ChunkType::kNone, 0);
+  } else {
+    send_simple_header(request, ErrorValue::kSuccess);
+  }
 }
 
-void ReplyWriter::send_error(const Request& request, const RequestError& error) const {
-  if (!is_structured_) {
+void ReplyWriter::send_error(const Request& request, const RequestError& error) {
+  if (!features_.has_structured_replies) {
     send_simple_header(request, error.value);
     return;
   }
@@ -42,8 +63,8 @@ void ReplyWriter::send_error(const Request& request, const RequestError& error) 
   stream_.send_bytes(to_byte_span(message));
 }
 
-void ReplyWriter::send_data(const Request& request, Buffer data) const {
-  if (is_structured_) {
+void ReplyWriter::send_data(const Request& request, Buffer data) {
+  if (features_.has_structured_replies) {
     send_chunk_header(request, ChunkType::kOffsetData, data.size(), request.offset_bytes);
   } else {
     send_success(request);
@@ -52,7 +73,7 @@ void ReplyWriter::send_data(const Request& request, Buffer data) const {
 }
 
 void ReplyWriter::send_block_status(const Request& request,
-                                    std::span<const AllocationExtent> extents) const {
+                                    std::span<const AllocationExtent> extents) {
   const std::size_t extent_count =
       std::min(extents.size(), request.has_flag(kCommandRequestOne) ? 1 : kMaxExtentCount);
   send_chunk_header(request, ChunkType::kBlockStatus, extent_count * kExtentDescriptorBytes,

@@ -16,21 +16,25 @@ Server::Server(EventLoop& loop, Volume& volume, ClientGate& gate, std::string vo
       executor_(loop, volume, request_memory),
       connection_memory_(loop, connection_memory) {}
 
-void Server::accept_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client) {
+void Server::accept_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
+                               AcknowledgementCheck is_output_acknowledged) {
   // The socket of a closed connection may still hold unread writes, which must not start after the
   // writes of its replacement.
   remove_connections_if(
       [](const Connection& other) { return other.get_stream().is_peer_closed(); });
-  if (Connection* connection = add_connection(std::move(stream), client)) {
+  if (Connection* connection =
+          add_connection(std::move(stream), client, std::move(is_output_acknowledged))) {
     connection->start_handshake();
   }
 }
 
-void Server::resume_connection(std::unique_ptr<Stream> stream, const proto::NbdSession& session) {
+void Server::resume_connection(std::unique_ptr<Stream> stream, const proto::NbdSession& session,
+                               AcknowledgementCheck is_output_acknowledged) {
   if (stream->is_peer_closed()) {
     return;
   }
-  if (Connection* connection = add_connection(std::move(stream), session.client())) {
+  if (Connection* connection =
+          add_connection(std::move(stream), session.client(), std::move(is_output_acknowledged))) {
     connection->resume_session(session);
   }
 }
@@ -46,7 +50,8 @@ void Server::suspend_connections() {
   }
 }
 
-Connection* Server::add_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client) {
+Connection* Server::add_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
+                                   AcknowledgementCheck is_output_acknowledged) {
   // NBD states the size only in the handshake, so a client sees a resize when it connects again.
   ExportDescription description{volume_name_, volume_.get_size_bytes(), volume_.is_read_only()};
   if (!client.has_process()) {
@@ -60,7 +65,8 @@ Connection* Server::add_connection(std::unique_ptr<Stream> stream, const proto::
     return nullptr;
   }
   ConnectionOwner& owner = *this;
-  return &connections_.emplace_back(loop_, std::move(stream), client, std::move(description),
+  return &connections_.emplace_back(loop_, std::move(stream), client,
+                                    std::move(is_output_acknowledged), std::move(description),
                                     executor_, owner);
 }
 
