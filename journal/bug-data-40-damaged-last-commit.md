@@ -3,23 +3,43 @@
 **Found by** an independent test of replication, run by a model. Server 3 was down, all processes were killed just after a write, one of its
 bits flipped on server 1, and server 2 started late. The old value was read, and a seal then erased server 2's copy.
 
-**Cause.** Recovery took any wrong block of an unconfirmed commit for a torn write, and dropped the commit.
+**Cause.** Recovery took any wrong block of an unconfirmed commit for a torn write, dropped the commit, and forgot it.
 
-**Fix, for flipped bits.** Recovery corrects one bit in each log, data and metadata block of that commit, and writes it again. If a torn
-write happens to differ in one bit, the result is the intended content too. A 32-bit check would accept a wrong correction once in 131,072
-torn blocks, so a second one must agree: the CRC32C for data, and for the rest a new commit hash, in half of the session id's field. Format
-version 1 flushes data first, so there any damaged data becomes unknown. A log block with a flipped bit also still confirms its predecessor.
+| Damage to the last commit | Fix |
+|---|---|
+| One bit in each of any blocks | Recovery corrects it. A 32-bit check would accept a wrong correction once in 131,072 torn blocks, so a second one must agree: the CRC32C for data, and a commit hash for the rest. |
+| Data or metadata is dropped, misdirected or damaged in any way | The commit is dropped, but the store logs its versions and seals as *dropped writes*. Their chunks count in no quorum until they have those versions or later ones, or every other member has answered. A member whose disk is offline has not answered. Format version 1 flushes data first, so there damaged data becomes unknown. |
+| The padding of a log block | It is zeroed again. |
+| Records that fit in a log block's first sector | A sector is atomic, so the disk counts as corrupted. |
 
-The simulator no longer undoes the first flips on a disk. It still undoes later ones that roll the disk back, since they can be a block's second.
+Keeping the commit with unknown blocks would free the old data, so a power cut that tore one write on every replica would lose the block.
+Flushing the data first was tried, and failed five tests of fairness.
 
-**Tests.** `LastCommitTest`, and the simulator's random schedules. **Cost:** about 5 ms to open a disk with a torn commit.
+**Cost.** A torn write looks the same. Its chunk waits if no running member has the write, the third is down and the client has crashed. The wait
+ends when that member or its disk returns or is replaced, or the blocks are written again. Opening a disk with a torn commit takes about 5 ms more.
+
+**Tests.** `LastCommitTest`, `test_last_commit.py` and `lost_commit_scenarios.cc`. The simulator no longer restores any dropped or misdirected write. Of
+the bit flips that roll a disk back, it undoes only those that include the log and may be a block's second.
 
 ## Still open
 
-Both need a crash before the confirming commit, a third replica that missed the write, and a second that recovery cannot merge from, because it is
-unreachable or the disk is full.
+These need a crash before the confirming commit, and a third replica that missed the write.
 
-| Damage | Why it remains |
-|---|---|
-| The disk drops the commit's log block, or the whole commit | The disk then holds the same bytes as if the write had never been sent. Only waiting for every member after every crash covers that, and one server that stays dead after a power cut would stall all volumes. |
-| It drops the data, or changes several bits of one block | That equals a torn write ([production-profile.md](production-profile.md#lost-writes)), unless each commit takes two flushes. Flushing the data first was tried. It failed five tests of fairness: a quiet volume's longest write rose to 7.4 ms against a limit of 5, and small writes got 68% of the disk against 80%. |
+**The disk keeps no readable record of the commit**, because it drops the log block or the whole commit, or damages several bits of a header or
+of records that span sectors. Take replicas A, B and C, a power cut, and B down afterwards:
+
+| History | Before the power cut | A read must |
+|---|---|---|
+| 1 | A and B acknowledge a write, whose message to C is lost. A's disk returns to its content from before it. | Wait for B |
+| 2 | The guest writes nothing. | Return the old data, since only one server is down |
+
+A, C and etcd hold the same bytes in both, so no recovery rule satisfies both. The write may be to any block, so waiting would stall every partition
+of B for as long as it is down, where the requirements allow a brief stall. The histories differ only if the acknowledgement waits for a third
+machine. If that is C, one dead server stops writes, and if it is a monitor, a central service is in the path of an I/O. A log block that a power cut
+tears while it records the dropped writes has the same effect.
+
+Waiting only if the monitors had seen C down before the power cut would pass the one script, but not cover history 1. It would also stall the
+ordinary sequence in which C is down, a write is acknowledged, and A and C then serve it without B.
+
+**B has the write, but cannot supply it for as long as A asks.** That is so if B stays down until it is replaced, or if its block is unreadable or
+its index page lost. A cannot tell this from a torn write that nobody acknowledged, whose chunk would wait forever, so it stops waiting.

@@ -7,7 +7,12 @@ higher layer, so the write counted as new data.
 
 **Fix.** A write may use the reserve if each of its blocks has older data in its own layer or a higher one. The fold frees that data.
 
-**Test.** `FullDiskAcceptsOverwriteOfBlockThatIsNotFoldedYet`. **Cost:** none unless the disk is full.
+**Tests.** `FullDiskAcceptsOverwriteOfBlockThatIsNotFoldedYet`, and `while_a_snapshot_is_deleted` in `test_capacity.py`. **Cost:** none unless the disk is full.
+Reads after a client's crash are [HANG-4](bug-hang-4-full-replica.md).
 
-**Still open.** A full replica that has missed writes stays incomplete until space is freed, and reads that need its merge can fail; see
-[HANG-4](bug-hang-4-full-replica.md).
+## Still open
+
+| `ENOSPC` for | Why it remains |
+|---|---|
+| A read of a refused write's blocks, with one replica full and one down; of its whole chunk, if that is not reconciled | Only the third replica has the write. Sealing it without a second copy was tried, and let one lost disk make the block unreadable. The client would have to take the write back. |
+| A discard of part of a block that a snapshot shares | The rest of the block needs a new copy, and a server cannot tell that write from any other. No fix was built. |

@@ -19,6 +19,8 @@ Two mistakes on the way:
 
 ## Lost writes
 
+The fix of [DATA-40](bug-data-40-damaged-last-commit.md) has since replaced this decision.
+
 The simulator drops and misdirects writes only in the data area, because losing the end of the log is a rollback that
 nobody may have seen. That is not quite enough. Seed 89216 at commit `4e6669e` dropped the data of a server's last commit,
 hung the disk before the confirming commit, and cut the power of every server and of the client. The third replica had

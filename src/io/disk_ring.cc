@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+#include <array>
 #include <utility>
 
 namespace kobalt {
@@ -54,6 +56,9 @@ Result<void> DiskRing::open_ring() {
                              -result);
   }
   is_open_ = true;
+  // Each attempt that blocks occupies a kernel thread, of which there are 4 per core by default.
+  std::array<unsigned, 2> max_worker_counts = {kCompletionQueueSize, 0};
+  io_uring_register_iowq_max_workers(&ring_, max_worker_counts.data());
   Buffer::enable_huge_pages();
   return watch_descriptor(FileDescriptor(::fcntl(ring_.ring_fd, F_DUPFD_CLOEXEC, 0)), EPOLLIN);
 }
@@ -70,34 +75,50 @@ void DiskRing::handle_events(std::uint32_t /*events*/) {
     const int attempt_result = completion->res;
     io_uring_cqe_seen(&ring_, completion);
     --attempt_count_;
+    --get_queue(index).attempt_count;
     finish_attempt(index, attempt_result);
   }
-  if (!waiting_indexes_.empty()) {
+  if (can_submit_any()) {
     schedule_flush();
   }
 }
 
 void DiskRing::flush_output() {
-  const auto can_submit = [this] {
-    return !waiting_indexes_.empty() && attempt_count_ < kCompletionQueueSize;
-  };
-  while (can_submit() && io_uring_sq_space_left(&ring_) > 0) {
-    io_uring_sqe& entry = *io_uring_get_sqe(&ring_);
-    prepare_entry(entry, operations_[waiting_indexes_.front()]);
-    io_uring_sqe_set_data64(&entry, waiting_indexes_.front());
-    waiting_indexes_.pop_front();
-    ++attempt_count_;
+  for (auto& [descriptor, queue] : queues_) {
+    while (can_submit(queue) && io_uring_sq_space_left(&ring_) > 0) {
+      io_uring_sqe& entry = *io_uring_get_sqe(&ring_);
+      prepare_entry(entry, operations_[queue.waiting_indexes.front()]);
+      io_uring_sqe_set_data64(&entry, queue.waiting_indexes.front());
+      queue.waiting_indexes.pop_front();
+      ++queue.attempt_count;
+      ++attempt_count_;
+    }
   }
   // Entries that the kernel refuses for lack of memory stay in the submission queue.
   const int result = io_uring_submit(&ring_);
   KOBALT_CHECK(result >= 0 || result == -EAGAIN || result == -ENOMEM || result == -EINTR);
-  if (can_submit() || io_uring_sq_ready(&ring_) > 0) {
+  if (can_submit_any() || io_uring_sq_ready(&ring_) > 0) {
     schedule_flush();
   }
 }
 
+DiskRing::FileQueue& DiskRing::get_queue(std::size_t index) {
+  return queues_[operations_[index].file->descriptor.get_number()];
+}
+
+bool DiskRing::can_submit(const FileQueue& queue) const {
+  // A file takes at most half of what the others leave, so a hung disk cannot stall them.
+  return !queue.waiting_indexes.empty() &&
+         queue.attempt_count + attempt_count_ < kCompletionQueueSize;
+}
+
+bool DiskRing::can_submit_any() const {
+  return std::ranges::any_of(queues_,
+                             [this](const auto& entry) { return can_submit(entry.second); });
+}
+
 void DiskRing::queue_attempt(std::size_t index) {
-  waiting_indexes_.push_back(index);
+  get_queue(index).waiting_indexes.push_back(index);
   schedule_flush();
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "server/disk/partition_bitmap.h"
+#include "server/repair/chunk_source.h"
 
 namespace kobalt {
 namespace {
@@ -29,6 +30,9 @@ constexpr std::size_t kMaxCandidates = 64;
 /// The batch stops voting once a pass has copied this little, or after this many passes.
 constexpr std::uint64_t kFinalPassBlocks = 64;
 constexpr int kMaxPassCount = 6;
+/// A batch that has not voted for this long is abandoned. The doubling lets slow disks finish.
+constexpr Duration kMinLockTimeout = 1s;
+constexpr int kMaxLockTimeoutDoublingCount = 6;
 /// Guests that keep writing and discarding can call for the reverse of each move.
 constexpr int kMaxMovesPerPartition = 4;
 constexpr Duration kMoveCountInterval = 1h;
@@ -68,12 +72,15 @@ auto DiskBalancer::continue_with(Function function) {
       function(std::move(*result));
       return;
     }
-    spdlog::warn("cannot move partitions to disk {}: {}", batch_->target->get_path(),
-                 result.error().message);
-    cancel_batch();
-    conditions_.is_running = false;
-    timer_.start(kRetryInterval, [this] { plan_moves(); });
+    abandon_batch(result.error());
   });
+}
+
+void DiskBalancer::abandon_batch(const Error& error) {
+  spdlog::warn("cannot move partitions to disk {}: {}", batch_->target->get_path(), error.message);
+  cancel_batch();
+  conditions_.is_running = false;
+  timer_.start(kRetryInterval, [this] { plan_moves(); });
 }
 
 void DiskBalancer::apply_orders(const proto::DiskOrders& orders) {
@@ -273,7 +280,8 @@ void DiskBalancer::begin_move() {
   std::ranges::sort(batch_->partition_ids);
   context_.assignment.begin_move(batch_->partition_ids, *batch_->source, *batch_->target);
   batch_->copier = std::make_unique<PartitionCopier>(
-      batch_->source->get_store(), batch_->target->get_store(), batch_->partition_ids);
+      batch_->source->get_store(), batch_->target->get_store(), batch_->partition_ids,
+      std::bind_front(fetch_intact_extent, std::cref(context_)));
   copy_differences();
 }
 
@@ -285,11 +293,21 @@ void DiskBalancer::copy_differences() {
       return;
     }
     if (block_count <= kFinalPassBlocks || ++batch_->pass_count == kMaxPassCount) {
-      batch_->is_locked = true;
-      context_.assignment.lock_move();
+      lock_batch();
     }
     copy_differences();
   }));
+}
+
+void DiskBalancer::lock_batch() {
+  batch_->is_locked = true;
+  context_.assignment.lock_move();
+  const Duration timeout = kMinLockTimeout * (1 << lock_timeout_count_);
+  timer_.start(timeout, [this, timeout] {
+    lock_timeout_count_ = std::min(lock_timeout_count_ + 1, kMaxLockTimeoutDoublingCount);
+    abandon_batch(
+        {ErrorCode::kTimeout, fmt::format("the last pass took over {}", format_duration(timeout))});
+  });
 }
 
 void DiskBalancer::commit_move(std::vector<PartitionId> copied_partitions) {
@@ -301,6 +319,8 @@ void DiskBalancer::commit_move(std::vector<PartitionId> copied_partitions) {
     ++move_counts_[partition_id];
   }
   context_.assignment.commit_move(std::move(copied_partitions), [this] {
+    timer_.cancel();
+    lock_timeout_count_ = 0;
     resume_partitions();
     // The copy may hold layers that were deleted while it was made.
     garbage_collector_.collect_all_volumes();

@@ -48,6 +48,7 @@ class DiskBalancer {
   template <typename Function>
   auto continue_with(Function function);
 
+  void abandon_batch(const Error& error);
   void plan_moves();
   void delete_empty_copies(Disk& disk);
   [[nodiscard]] bool can_move(PartitionId partition_id, bool is_urgent) const;
@@ -58,6 +59,7 @@ class DiskBalancer {
   void measure_next_chunk();
   void begin_move();
   void copy_differences();
+  void lock_batch();
   void commit_move(std::vector<PartitionId> copied_partitions);
   void resume_partitions();
 
@@ -75,6 +77,8 @@ class DiskBalancer {
   TimePoint retry_time_;
   absl::flat_hash_map<PartitionId, int> move_counts_;
   TimePoint move_count_reset_time_;
+  /// How often in a row a locked batch has timed out. Each time doubles the timeout.
+  int lock_timeout_count_ = 0;
   std::unique_ptr<Batch> batch_;
   Timer timer_;
 };

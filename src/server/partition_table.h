@@ -83,13 +83,18 @@ class PartitionTable {
     account_change(partition_id, previous);
   }
 
-  /// A chunk can finish recovery ahead of its partition (rule R10).
+  /// A chunk can finish recovery ahead of its partition, and one with dropped writes after it (rule
+  /// R10).
   [[nodiscard]] RecoveryState get_chunk_recovery(PartitionId partition_id,
                                                  const ChunkKey& key) const {
     const RecoveryState recovery = get_recovery(partition_id);
     const bool is_recovered = recovery != RecoveryState::kNone && may_vote(partition_id) &&
                               recovered_chunks_.contains(key);
-    return is_recovered ? RecoveryState::kNone : recovery;
+    if (recovery != RecoveryState::kNone && !is_recovered) {
+      return recovery;
+    }
+    return get_disk(partition_id).get_store().has_dropped_writes(key) ? RecoveryState::kDiskPassed
+                                                                      : RecoveryState::kNone;
   }
   void mark_chunk_recovered(const ChunkKey& key);
 

@@ -28,6 +28,8 @@ struct ReplicaContext {
   const Lifetime& lifetime;
   /// Registers a new incarnation soon, in a new epoch. The server keeps serving meanwhile.
   std::function<void()> request_incarnation;
+  /// See DiskSet::has_offline_disk.
+  std::function<bool()> has_offline_disk;
   /// Set when the process is about to exit.
   bool is_stopping = false;
 

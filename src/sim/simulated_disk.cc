@@ -188,16 +188,7 @@ SimulatedDisk::Image SimulatedDisk::take_flushed_snapshot() const {
   return image;
 }
 
-void SimulatedDisk::restore_lost_blocks(std::span<const std::uint64_t> offsets) {
-  counters_.restored_block_count += offsets.size();
-  for (const std::uint64_t offset_bytes : offsets) {
-    cache_write(offset_bytes, copy_block(lost_blocks_.at(offset_bytes)).get_span());
-  }
-  persist_writes(last_write_sequence_);
-}
-
 void SimulatedDisk::restore_snapshot(Image image) {
-  lost_blocks_.clear();
   blocks_ = std::move(image);
   cached_writes_.clear();
 }
@@ -263,9 +254,6 @@ bool SimulatedDisk::inject_lost_write(std::uint64_t offset_bytes, ByteSpan data)
     return false;
   }
   ++counters_.lost_write_count;
-  for (std::size_t offset = 0; offset < data.size(); offset += kBlockBytes) {
-    lost_blocks_[offset_bytes + offset] = Buffer::copy_from(data.subspan(offset, kBlockBytes));
-  }
   if (is_misdirected && !blocks_.empty()) {
     misdirect_write(data);
   }
@@ -281,12 +269,7 @@ void SimulatedDisk::misdirect_write(ByteSpan data) {
   if (!may_lose_blocks(wrong_offset_bytes, overwritten.get_span())) {
     return;
   }
-  auto lost_blocks = std::exchange(lost_blocks_, {});
-  for (std::size_t offset = 0; offset < data.size(); offset += kBlockBytes) {
-    lost_blocks.try_emplace(wrong_offset_bytes + offset, overwritten.slice(offset, kBlockBytes));
-  }
   cache_write(wrong_offset_bytes, data);
-  lost_blocks_ = std::move(lost_blocks);
 }
 
 bool SimulatedDisk::may_lose_blocks(std::uint64_t offset_bytes, ByteSpan blocks) const {
@@ -303,7 +286,6 @@ void SimulatedDisk::discard_blocks(std::uint64_t offset_bytes, std::uint64_t siz
   KOBALT_CHECK(size_bytes % kBlockBytes == 0 && offset_bytes + size_bytes <= size_bytes_);
   for (std::uint64_t offset = 0; offset < size_bytes; offset += kBlockBytes) {
     blocks_.erase(offset_bytes + offset);
-    lost_blocks_.erase(offset_bytes + offset);
   }
 }
 
@@ -311,7 +293,6 @@ void SimulatedDisk::cache_write(std::uint64_t offset_bytes, ByteSpan data) {
   Buffer copy = Buffer::copy_from(data);
   for (std::size_t offset = 0; offset < data.size(); offset += kBlockBytes) {
     blocks_[offset_bytes + offset].visible = copy.slice(offset, kBlockBytes);
-    lost_blocks_.erase(offset_bytes + offset);
   }
   cached_writes_.push_back({++last_write_sequence_, offset_bytes, std::move(copy)});
 }

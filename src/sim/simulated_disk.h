@@ -68,7 +68,6 @@ struct DiskCounters {
   /// Dropped or misdirected.
   std::uint64_t lost_write_count = 0;
   std::uint64_t flipped_bit_count = 0;
-  std::uint64_t restored_block_count = 0;
 };
 
 /// A sparse disk with a volatile write cache. Its contents outlive the processes that open it.
@@ -105,14 +104,6 @@ class SimulatedDisk {
 
   /// Open devices see the new size at once.
   void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
-
-  /// Returns, by offset, what the blocks that a dropped or misdirected write has affected should
-  /// hold. A block leaves the result when it is written or discarded.
-  [[nodiscard]] const std::map<std::uint64_t, Buffer>& get_lost_blocks() const {
-    return lost_blocks_;
-  }
-  /// Stores those of get_lost_blocks that are at `offsets`, and flushes.
-  void restore_lost_blocks(std::span<const std::uint64_t> offsets);
 
   /// Inverts one bit, in the cache and on stable storage.
   void flip_bit(std::uint64_t offset_bytes, int bit_index = 0);
@@ -162,7 +153,6 @@ class SimulatedDisk {
   Duration disruption_time_{};
   /// Keyed by offset.
   Image blocks_;
-  std::map<std::uint64_t, Buffer> lost_blocks_;
   /// In order of completion.
   std::deque<CachedWrite> cached_writes_;
   std::uint64_t last_write_sequence_ = 0;

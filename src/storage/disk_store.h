@@ -37,7 +37,7 @@ namespace kobalt {
 /// Both kinds of damage end if the device returns the right content again, which the store checks
 /// whenever an operation meets them. In the last commit before a crash, until it is confirmed,
 /// recovery corrects one bit per block. More damage is indistinguishable from a torn write, so it
-/// drops the commit and the log position shows it.
+/// drops the commit. The log position and has_dropped_writes show that.
 ///
 /// Operations wait for log space and data space in a queue, so the caller must bound their number.
 ///
@@ -139,6 +139,16 @@ class DiskStore {
   /// Returns the chunks that are damaged or store a block as unknown, in key order and in time
   /// proportional to their number. In format version 1, a restart forgets them until they are read.
   [[nodiscard]] virtual std::vector<ListedChunk> list_damaged_chunks() const = 0;
+
+  /// Returns whether recovery has dropped a commit that changed the chunk. That commit may have
+  /// been acknowledged, so the chunk must not count in a quorum (rule R10). The result survives a
+  /// restart, except in format version 1.
+  [[nodiscard]] virtual bool has_dropped_writes(const ChunkKey& key) const = 0;
+  /// Returns those chunks, in key order.
+  [[nodiscard]] virtual std::vector<ListedChunk> list_chunks_with_dropped_writes() const = 0;
+  /// Forgets the chunk's dropped writes if it has them all again, or if `is_unconditional`.
+  virtual void resolve_dropped_writes(const ChunkKey& key, bool is_unconditional,
+                                      Callback<void> callback) = 0;
 
   /// Ends the damage of a chunk in one atomic commit. Of `layers`, which are in ascending order, it
   /// stores each block of `lost_slots` whose version is higher than the surviving content version,

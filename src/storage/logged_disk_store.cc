@@ -111,6 +111,25 @@ class LoggedDiskStore final : public DiskStore {
     return get_store().get_summary_reader().list_damaged_chunks();
   }
 
+  [[nodiscard]] bool has_dropped_writes(const ChunkKey& key) const override {
+    return store_ && state_->dropped_writes.contains(key);
+  }
+
+  [[nodiscard]] std::vector<ListedChunk> list_chunks_with_dropped_writes() const override {
+    std::vector<ListedChunk> chunks;
+    for (const auto& [key, dropped] : get_store().get_context().state.dropped_writes) {
+      chunks.push_back({key, dropped.partition_id});
+    }
+    return chunks;
+  }
+
+  void resolve_dropped_writes(const ChunkKey& key, bool is_unconditional,
+                              Callback<void> callback) override {
+    if (check_writable(callback)) {
+      get_store().get_writer().resolve_dropped_writes(key, is_unconditional, std::move(callback));
+    }
+  }
+
   void restore_slots(const ChunkKey& key, Version seal, SlotMask lost_slots,
                      std::vector<ChunkFragment> layers, Callback<void> callback) override {
     if (check_writable(callback)) {

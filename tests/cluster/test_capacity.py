@@ -4,10 +4,11 @@ import errno
 import itertools
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
-from dev_cluster import BLOCK_BYTES, GIB, MIB, wait_until
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, GIB, MIB, wait_until
 from verified_load import connect_nbd, read_range, wait_for_export, write_range
 
 DISK_BYTES = 128 * MIB
@@ -88,6 +89,57 @@ def test_deleting_a_volume_frees_its_space(full_cluster):
     handle = connect_nbd(cluster.create_and_attach_volume(GIB))
     assert read_range(handle, 0, BLOCK_BYTES) == bytes(BLOCK_BYTES)
     assert len(fill_cluster(handle)) >= 0.9 * len(pieces)
+
+
+def test_reads_overwrites_and_discards_succeed_with_one_replica_full_and_one_down(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size="256M", partitions=256)
+    cluster.run_dev("add", "--servers=1", "--disk-size=96M")
+    cluster.run_kobalt("server", "remove", 3)
+    cluster.expected_exits.add("server-3")
+    cluster.wait_until_healthy()
+    pieces = [random.randbytes(MIB) for _ in range(128)]
+    uri = cluster.create_and_attach_volume(len(pieces) * MIB)
+    handle = connect_nbd(uri)
+    for index, piece in enumerate(pieces):
+        write_range(handle, index * MIB, piece)
+    cluster.kill_processes("server-1", "gateway-1")
+    cluster.start_processes("gateway-1")
+    handle = wait_for_export(uri)
+    verify_pieces(handle, pieces)
+    for index in range(0, len(pieces), CHUNK_BYTES // MIB):
+        write_range(handle, index * MIB, block := random.randbytes(BLOCK_BYTES))
+        pieces[index] = block + pieces[index][BLOCK_BYTES:]
+
+    # With the freed space, the full replica fetches the data of which it had only the versions.
+    for index in range(96):
+        handle.trim(MIB, index * MIB)
+        pieces[index] = bytes(MIB)
+    cluster.start_processes("server-1")
+    cluster.wait_until_healthy()
+    verify_pieces(handle, pieces)
+    (path,) = cluster.get_disk_paths("server-4")
+    has_last_block = pieces[-1][-BLOCK_BYTES:] in path.read_bytes()
+    assert has_last_block
+
+
+def test_overwrites_succeed_on_a_full_cluster_while_a_snapshot_is_deleted(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size=DISK_BYTES, partitions=16)
+    offsets = range(0, 1024 * CHUNK_BYTES, CHUNK_BYTES)
+    block = random.randbytes(BLOCK_BYTES)
+    handle = connect_nbd(cluster.create_and_attach_volume(offsets.stop))
+    write_range(handle, MIB, block * 256)
+    cluster.run_kobalt("snapshot", "create", "disk@old")
+    for offset in offsets:
+        write_range(handle, offset, block * 16)
+    fill_cluster(connect_nbd(cluster.create_and_attach_volume(GIB, "filler")))
+    with ThreadPoolExecutor() as executor:
+        deletion = executor.submit(cluster.run_kobalt, "snapshot", "delete", "disk@old")
+        for index in itertools.count():
+            for offset in offsets:
+                write_range(handle, offset + index % 16 * BLOCK_BYTES, block)
+            if index >= 16 and deletion.done():
+                break
+        deletion.result()
 
 
 def test_rebuild_that_does_not_fit_waits_until_space_is_added(start_cluster):

@@ -1,7 +1,5 @@
 """Full replicas and full clusters."""
 
-import random
-
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, TIB, TIMEOUT_SECONDS
 from known_bug import (
@@ -11,9 +9,6 @@ from known_bug import (
     mark_known_bug,
     poll_until,
     run_process,
-    start_command,
-    try_read,
-    try_write,
     wait_for_request,
 )
 from verified_load import (
@@ -62,44 +57,14 @@ def test_write_to_an_allocated_extent_does_not_fail_with_enospc(cluster):
         )
 
 
-@mark_known_bug("HANG-4", is_strict=False)
-def test_reads_succeed_with_one_replica_full_and_one_down(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER | {"disk_size": "256M", "partitions": 256})
-    cluster.run_dev("add", "--servers=1", "--disk-size=96M")
-    cluster.run_kobalt("server", "remove", 3)
-    cluster.expected_exits.add("server-3")
-    cluster.wait_until_healthy()
-    size_bytes = 128 * MIB
-    uri = cluster.create_and_attach_volume(size_bytes)
-    handle = connect_nbd(uri)
-    for offset in range(0, size_bytes, MIB):
-        write_range(handle, offset, OLD_BLOCK * 256)
-    cluster.kill_processes("server-1", "gateway-1")
-    cluster.start_processes("gateway-1")
-    handle = wait_for_export(uri)
-    for offset in reversed(range(0, size_bytes, CHUNK_BYTES)):
-        outcome = try_read(handle, offset)
-        check_symptom_absent(outcome == "ok", f"the read at offset={offset} is {outcome}")
-
-
-@mark_known_bug("HANG-18", is_strict=False)
-def test_overwrites_succeed_on_a_full_cluster_while_a_snapshot_is_deleted(cluster):
-    offsets = range(0, 1024 * CHUNK_BYTES, CHUNK_BYTES)
-    handle = connect_nbd(cluster.create_and_attach_volume(offsets.stop))
-    write_range(handle, MIB, OLD_BLOCK * 256)
-    cluster.run_kobalt("snapshot", "create", "disk@old")
-    for offset in offsets:
-        write_range(handle, offset, OLD_BLOCK * 16)
+@mark_known_bug("HANG-18")
+def test_discard_of_part_of_a_shared_block_succeeds_on_a_full_cluster(cluster):
+    handle = create_written_volume(cluster, CHUNK_BYTES, written_bytes=CHUNK_BYTES)
+    cluster.run_kobalt("snapshot", "create", "disk@base")
     fill_cluster(cluster)
-
-    def has_overwrite_failed():
-        return any(
-            try_write(handle, offset + random.randrange(16) * BLOCK_BYTES) == "ENOSPC"
-            for offset in offsets
-        )
-
-    with start_command(cluster, "snapshot", "delete", "disk@old"):
-        check_symptom_absent(not poll_until(has_overwrite_failed), "an overwrite fails with ENOSPC")
+    for offset in range(0, CHUNK_BYTES, BLOCK_BYTES):
+        outcome = wait_for_request(handle, handle.aio_trim(512, offset), TIMEOUT_SECONDS)
+        check_symptom_absent(outcome != "ENOSPC", f"ENOSPC at offset={offset}")
 
 
 @mark_known_bug("HANG-24", is_strict=False)

@@ -68,12 +68,18 @@ std::size_t flip_bits(SimulatedDisk& disk, const Parameters& parameters, Random&
       disk.flip_bit(offset_bytes);
     }
   };
+  const auto is_in_log = [&](std::uint64_t offset_bytes) {
+    return classify_block(parameters, offset_bytes, block) == FlipTarget::kLog;
+  };
   const Result<LogPosition> old_position = read_log_position(disk, parameters);
   const bool has_earlier_flips = disk.get_counters().flipped_bit_count > 0;
   invert_offsets();
-  const Result<LogPosition> new_position = read_log_position(disk, parameters);
-  if (new_position ? has_earlier_flips && *new_position < old_position.value_or(0)
-                   : new_position.error().code == ErrorCode::kFailedPrecondition) {
+  const DiskInspector inspector(parameters, disk.take_snapshot());
+  if (const Result<void>& result = inspector.get_open_result();
+      result ? has_earlier_flips &&
+                   inspector.get_store().get_log_position() < old_position.value_or(0) &&
+                   std::ranges::any_of(offsets, is_in_log)
+             : result.error().code == ErrorCode::kFailedPrecondition) {
     invert_offsets();
     return 0;
   }

@@ -94,7 +94,11 @@ void Faults::corrupt_disk() {
     using enum FlipTarget;
     const FlipTarget target = random_.choose_value({kGuestData, kGuestData, kGuestData, kIndexPage,
                                                     kIndexPage, kSuperblock, kLog, kOtherMetadata});
-    flip_bits(disk, parameters_, random_, target, random_.choose_value({0.2, 1.0}));
+    const double probability = random_.choose_value({0.2, 1.0});
+    flip_bits(disk, parameters_, random_, target, probability);
+    if (target != kGuestData) {
+      flip_bits(disk, parameters_, random_, kGuestData, probability);
+    }
   } else {
     flip_bits(disk, parameters_, random_, FlipTarget::kAnyBlock, random_.choose_value({0.02, 0.2}));
   }

@@ -272,6 +272,98 @@ void write_while_local_move_commits(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// Returns parameters with one partition, and too few blocks for read errors to close a disk.
+Parameters generate_unreadable_move_parameters(Scheduler& scheduler) {
+  Parameters parameters = generate_two_disk_parameters(scheduler, kReplicaCount);
+  parameters.monitor.partition_count = 1;
+  parameters.workload.region_count = 1;
+  parameters.workload.region_blocks = 4;
+  return parameters;
+}
+
+/// Makes all guest data on the disk of the only partition unreadable, and drains that disk. Returns
+/// its index.
+std::size_t drain_unreadable_disk(Simulation& simulation, ServerNode& server) {
+  const std::size_t index = server.find_context()->partitions.get_disk(0).get_index();
+  SimulatedDisk& disk = server.get_disks()[index];
+  simulation.workload.get_statistics().is_corruption_possible = true;
+  disk.get_conditions().is_unreadable = [&disk](std::uint64_t offset_bytes) {
+    const SimulatedDisk::Image image = disk.take_snapshot();
+    const auto block = image.find(offset_bytes);
+    return block != image.end() && !block->second.visible.empty() &&
+           VolumeChecker::is_payload(block->second.visible.get_span());
+  };
+  set_disk_goal(simulation, server, index, proto::DISK_GOAL_DRAIN);
+  return index;
+}
+
+/// Writes the volume, and restarts the servers so that they have no block in memory.
+void write_and_empty_caches(Simulation& simulation) {
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  simulation.scheduler.run_for(1s);
+  for (ServerNode& server : simulation.cluster.get_servers()) {
+    server.crash_process();
+    server.start_process();
+  }
+  simulation.scheduler.run_for(5s);
+}
+
+/// Every replica should move blocks to its other disk while none can read them.
+void move_blocks_during_read_errors(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_unreadable_move_parameters(scheduler));
+  write_and_empty_caches(simulation);
+  for (ServerNode& server : simulation.cluster.get_servers()) {
+    drain_unreadable_disk(simulation, server);
+  }
+  scheduler.run_for(20s);
+  for (ServerNode& server : simulation.cluster.get_servers()) {
+    server.set_disk_conditions(simulation.environment.parameters.disk);
+  }
+  scheduler.run_for(20s);
+  simulation.workload.cover_volumes(OperationKind::kRead);
+  simulation.require_convergence();
+}
+
+/// No repair lasts on the source, so the move takes the blocks from another replica.
+void drain_disk_that_returns_no_data(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_unreadable_move_parameters(scheduler));
+  write_and_empty_caches(simulation);
+  ServerNode& server = *shuffle_replicas(simulation)[0];
+  const std::size_t source_index = drain_unreadable_disk(simulation, server);
+  simulation.cluster.wait_until("the partition has moved", [&] {
+    const Disk* disk = server.find_context()->assignment.find_disk(0);
+    return disk != nullptr && disk->get_index() != source_index;
+  });
+  simulation.require_convergence();
+}
+
+/// The target hangs in the last pass, while the moving copy is needed for the only quorum.
+void hang_target_of_locked_local_move(Scheduler& scheduler) {
+  Parameters parameters = generate_two_disk_parameters(scheduler, kReplicaCount);
+  parameters.monitor.partition_count = 1;
+  parameters.server.disk_timeout = 15s;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  const auto [mover, holder, absent] = shuffle_replicas(simulation);
+  scheduler.run_for(1s);
+  const ReplicaContext& context = *mover->find_context();
+  const std::size_t source_index = context.partitions.get_disk(0).get_index();
+  slow_down_disks(simulation, *mover, 5ms);
+  set_disk_goal(simulation, *mover, source_index, proto::DISK_GOAL_DRAIN);
+  const auto is_locked = [&] { return !context.assignment.is_writable(0); };
+  DiskConditions& conditions = mover->get_disks()[1 - source_index].get_conditions();
+  // Writes during the earlier passes leave work for the last one.
+  simulation.workload.start_load();
+  require_condition(scheduler.run_until(is_locked), "the partition stops voting");
+  simulation.workload.stop_load();
+  conditions.is_hung = true;
+  absent->crash_process();
+  scheduler.run_for(1500ms);
+  require_condition(!is_locked(), "the partition accepts writes again");
+  conditions.is_hung = false;
+  simulation.require_convergence();
+}
+
 /// Cuts the power while the source has given up partitions that the target may not list yet.
 void cut_power_during_local_move(Scheduler& scheduler) {
   Parameters parameters = generate_two_disk_parameters(scheduler, kReplicaCount);
@@ -535,6 +627,9 @@ std::vector<Scenario> list_disk_scenarios() {
           {"accept_loss_beside_failed_replica", accept_loss_beside_failed_replica},
           {"drain_disk_under_writes", drain_disk_under_writes},
           {"write_while_local_move_commits", write_while_local_move_commits},
+          {"hang_target_of_locked_local_move", hang_target_of_locked_local_move},
+          {"move_blocks_during_read_errors", move_blocks_during_read_errors},
+          {"drain_disk_that_returns_no_data", drain_disk_that_returns_no_data},
           {"cut_power_during_local_move", cut_power_during_local_move},
           {"start_server_from_copied_disks", start_server_from_copied_disks},
           {"start_copy_of_released_disk", start_copy_of_released_disk},

@@ -1,6 +1,7 @@
 // Scenarios in which a disk has the log record of its last commit, but not the data.
 
 #include <algorithm>
+#include <set>
 
 #include "simulation/disk_inspector.h"
 #include "simulation/scenario.h"
@@ -12,8 +13,9 @@ namespace {
 using namespace std::chrono_literals;
 
 /// No background work confirms a commit early.
-Parameters generate_lost_commit_parameters(Scheduler& scheduler) {
-  Parameters parameters = generate_one_partition_parameters(scheduler, kReplicaCount);
+Parameters generate_lost_commit_parameters(Scheduler& scheduler,
+                                           std::size_t server_count = kReplicaCount) {
+  Parameters parameters = generate_one_partition_parameters(scheduler, server_count);
   parameters.server.store.confirmation_delay = 20ms;
   parameters.server.store.checkpoint_interval_bytes = 1 << 20;
   parameters.server.store.index_cache_bytes = 1 << 20;
@@ -61,9 +63,8 @@ std::array<ServerNode*, kReplicaCount> write_to_every_replica(Simulation& simula
   return shuffle_replicas(simulation);
 }
 
-/// Cuts the power of the clients and servers, and starts all but `absent` again. Returns whether
-/// the disk of `damaged` was opened with all its lost writes.
-bool restart_without(Simulation& simulation, const ServerNode& absent, ServerNode& damaged) {
+/// Cuts the power of the clients and servers, and starts all but `absent` again.
+void restart_without(Simulation& simulation, const ServerNode& absent, ServerNode& damaged) {
   std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
   std::ranges::for_each(simulation.cluster.get_servers(), &Node::lose_power);
   damaged.set_disk_conditions(simulation.environment.parameters.disk);
@@ -76,7 +77,6 @@ bool restart_without(Simulation& simulation, const ServerNode& absent, ServerNod
   simulation.environment.network.unblock_all_links();
   simulation.workload.remove_faults();
   simulation.scheduler.run_for(2s);
-  return damaged.get_disks().front().get_counters().restored_block_count == 0;
 }
 
 void lose_last_commit_of_replicated_write(Scheduler& scheduler) {
@@ -85,7 +85,7 @@ void lose_last_commit_of_replicated_write(Scheduler& scheduler) {
   set_separated_from_monitors(simulation, *damaged, true);
   lose_last_commit(simulation, *damaged);
   scheduler.run_for(100ms);
-  require_condition(restart_without(simulation, *absent, *damaged), "the commit stays lost");
+  restart_without(simulation, *absent, *damaged);
   simulation.workload.cover_volumes(OperationKind::kRead);
   simulation.require_convergence();
 }
@@ -96,35 +96,79 @@ void lose_last_commit_behind_heartbeats(Scheduler& scheduler) {
   stale->crash_process();
   lose_last_commit(simulation, *damaged);
   scheduler.run_for(simulation.environment.parameters.monitor.position_interval + 2s);
-  require_condition(restart_without(simulation, *absent, *damaged), "the commit stays lost");
+  restart_without(simulation, *absent, *damaged);
   move_attachment(simulation);
   enqueue_block_operation(simulation, OperationKind::kRead);
   require_stall(simulation, 10s);
   simulation.require_convergence();
 }
 
-/// The boundary of the fault model, at which restore_unwitnessed_commit must act.
+/// Only the absent server has the acknowledged write, also after a second restart.
 void lose_unwitnessed_commit(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_lost_commit_parameters(scheduler));
   const auto [damaged, absent, stale] = write_to_every_replica(simulation);
   stale->crash_process();
   set_separated_from_monitors(simulation, *damaged, true);
   lose_last_commit(simulation, *damaged);
-  require_condition(!restart_without(simulation, *absent, *damaged), "the commit is restored");
-  simulation.workload.cover_volumes(OperationKind::kRead);
+  for (auto count = simulation.random.generate_between(1, 2); count > 0; --count) {
+    restart_without(simulation, *absent, *damaged);
+  }
+  move_attachment(simulation);
+  enqueue_block_operation(simulation, OperationKind::kRead);
+  require_stall(simulation, 10s);
   simulation.require_convergence();
 }
 
-/// An ordinary power cut leaves the two running servers in the same state as the lost write above.
-/// They must serve, so a replica cannot wait for the absent one whenever it drops a commit.
-void tear_last_commit_without_other_holder(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_lost_commit_parameters(scheduler));
+/// The other holder's server runs, but its disk appears late.
+void lose_unwitnessed_commit_with_offline_holder(Scheduler& scheduler) {
+  Parameters parameters = generate_lost_commit_parameters(scheduler);
+  parameters.disk_count = 1;
+  Simulation simulation(scheduler, parameters);
+  const auto [damaged, holder, stale] = write_to_every_replica(simulation);
+  stale->crash_process();
+  set_separated_from_monitors(simulation, *damaged, true);
+  lose_last_commit(simulation, *damaged);
+  restart_without(simulation, *holder, *damaged);
+  // A server does not start without any disk, so this one fails once it has registered.
+  set_separated(simulation, *holder, *damaged, true);
+  set_separated(simulation, *holder, *stale, true);
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
+  holder->start_process();
+  simulation.cluster.wait_until("the holder serves",
+                                [&] { return holder->find_context() != nullptr; });
+  DiskConditions& conditions = holder->get_disks().front().get_conditions();
+  conditions.read_error_probability = conditions.write_error_probability = 1;
+  simulation.cluster.wait_until("its disk is offline",
+                                [&] { return holder->find_context()->has_offline_disk(); });
+  simulation.environment.network.unblock_all_links();
+  simulation.workload.remove_faults();
+  scheduler.run_for(2s);
+  move_attachment(simulation);
+  enqueue_block_operation(simulation, OperationKind::kRead);
+  require_stall(simulation, 10s);
+  holder->set_disk_conditions(parameters.disk);
+  simulation.require_convergence();
+}
+
+struct TornCommit {
+  /// The replica that stays down after the power cut.
+  ServerNode* absent;
+  /// The writes that were not acknowledged by then.
+  std::vector<GuestOperation> writes;
+};
+
+TornCommit tear_last_commit(Simulation& simulation) {
   const auto [torn, absent, stale] = write_to_every_replica(simulation);
   stale->crash_process();
   SimulatedDisk& disk = torn->get_disks().front();
   const std::uint64_t flush_count = disk.get_counters().flush_count;
   enqueue_cover(simulation, OperationKind::kWrite);
-  scheduler.run_until([&] { return disk.get_counters().flush_count > flush_count; });
+  simulation.scheduler.run_until([&] { return disk.get_counters().flush_count > flush_count; });
+  TornCommit commit{absent};
+  Workload::VolumeSlot& slot = get_first_volume(simulation);
+  for (const OperationId operation_id : slot.current_guest.lock()->get_pending_ids()) {
+    commit.writes.push_back(slot.volume.get_checker().get_pending_operation(operation_id));
+  }
   // Of the unflushed writes, all but the guest's data reach stable storage.
   SimulatedDisk::Image image = disk.take_snapshot();
   for (const auto& [offset_bytes, block] : disk.take_flushed_snapshot()) {
@@ -135,6 +179,46 @@ void tear_last_commit_without_other_holder(Scheduler& scheduler) {
   torn->lose_power();
   disk.restore_snapshot(std::move(image));
   restart_without(simulation, *absent, *torn);
+  move_attachment(simulation);
+  return commit;
+}
+
+/// An ordinary power cut leaves the two running servers in the same state as the lost write above.
+/// Without the third, they must serve every chunk that had no write in flight, accept those writes
+/// again, and then serve everything.
+void tear_last_commit_without_other_holder(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_lost_commit_parameters(scheduler));
+  const TornCommit commit = tear_last_commit(simulation);
+  std::set<std::uint64_t> written_chunks;
+  for (const GuestOperation& write : commit.writes) {
+    written_chunks.insert(write.offset_bytes / kChunkBytes);
+    written_chunks.insert((write.offset_bytes + write.size_bytes - 1) / kChunkBytes);
+  }
+  Workload::VolumeSlot& slot = get_first_volume(simulation);
+  const std::shared_ptr<Guest> guest = slot.current_guest.lock();
+  const auto require_completion = [&](std::string_view description) {
+    simulation.cluster.wait_until(description, [&] { return guest->is_idle(); });
+    require_condition(simulation.workload.get_statistics().failure_count == 0, description);
+  };
+  for (const GuestOperation& read : slot.volume.cover_regions(OperationKind::kRead)) {
+    for (std::uint64_t offset_bytes = read.offset_bytes;
+         offset_bytes < read.offset_bytes + read.size_bytes; offset_bytes += kBlockBytes) {
+      if (!written_chunks.contains(offset_bytes / kChunkBytes)) {
+        guest->enqueue_operation({OperationKind::kRead, offset_bytes, kBlockBytes});
+      }
+    }
+  }
+  require_completion("the other chunks are readable");
+  std::ranges::for_each(commit.writes, std::bind_front(&Guest::enqueue_operation, guest));
+  require_completion("the torn blocks are writable");
+  simulation.workload.cover_volumes(OperationKind::kRead);
+  require_condition(!commit.absent->is_running(), "the third replica is still down");
+  simulation.require_convergence();
+}
+
+void tear_last_commit_and_replace_other_holder(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_lost_commit_parameters(scheduler, kReplicaCount + 1));
+  wait_until_replaced(simulation, *tear_last_commit(simulation).absent);
   simulation.workload.cover_volumes(OperationKind::kRead);
   simulation.require_convergence();
 }
@@ -142,10 +226,13 @@ void tear_last_commit_without_other_holder(Scheduler& scheduler) {
 }  // namespace
 
 std::vector<Scenario> list_lost_commit_scenarios() {
-  return {{"lose_last_commit_of_replicated_write", lose_last_commit_of_replicated_write},
-          {"lose_last_commit_behind_heartbeats", lose_last_commit_behind_heartbeats},
-          {"lose_unwitnessed_commit", lose_unwitnessed_commit},
-          {"tear_last_commit_without_other_holder", tear_last_commit_without_other_holder}};
+  return {
+      {"lose_last_commit_of_replicated_write", lose_last_commit_of_replicated_write},
+      {"lose_last_commit_behind_heartbeats", lose_last_commit_behind_heartbeats},
+      {"tear_last_commit_and_replace_other_holder", tear_last_commit_and_replace_other_holder},
+      {"lose_unwitnessed_commit", lose_unwitnessed_commit},
+      {"lose_unwitnessed_commit_with_offline_holder", lose_unwitnessed_commit_with_offline_holder},
+      {"tear_last_commit_without_other_holder", tear_last_commit_without_other_holder}};
 }
 
 }  // namespace kobalt

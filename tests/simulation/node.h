@@ -15,7 +15,6 @@
 namespace kobalt {
 
 class Node;
-class ServerNode;
 class SimulatedDisk;
 
 /// What the nodes of one simulation share.
@@ -29,8 +28,6 @@ struct Environment {
   std::vector<std::string> monitor_addresses;
   /// See MessageTap::Observer. It runs inside a process, so it may only schedule a fault.
   std::function<void(Node& node, MethodId method_id, bool is_reply)> message_observer;
-  /// Runs before a server opens a disk, and may change the disk's contents.
-  std::function<void(const ServerNode& server, SimulatedDisk& disk)> disk_open_observer;
   /// Tells the processes that start from now on who their callers are. May be null.
   std::unique_ptr<Authenticator> authenticator;
 };

@@ -70,9 +70,6 @@ void ServerNode::start_components(const RpcContext& context) {
     if (missing_disks_[index]) {
       return make_error(ErrorCode::kNotFound, "{} does not exist", path);
     }
-    if (const auto& observer = get_environment().disk_open_observer) {
-      observer(*this, disks_[index]);
-    }
     return disks_[index].open_device(get_loop());
   };
   // The other servers run as with --threads 1.

@@ -9,7 +9,6 @@
 #include "simulation/hypervisor_fleet.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/replica_comparison.h"
-#include "simulation/unwitnessed_commit.h"
 
 namespace kobalt {
 namespace {
@@ -58,7 +57,6 @@ Simulation::Simulation(Scheduler& simulation_scheduler, Parameters simulation_pa
       environment{scheduler, std::move(simulation_parameters)},
       cluster(environment),
       workload(environment, cluster) {
-  environment.disk_open_observer = std::bind_front(restore_unwitnessed_commit, std::ref(*this));
   cluster.wait_until_healthy();
   const WorkloadParameters& parameters = environment.parameters.workload;
   for (std::size_t index = 0; index < parameters.volume_count; ++index) {

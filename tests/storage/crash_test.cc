@@ -240,12 +240,16 @@ class CrashScenario {
       conditions.read_error_probability = random_.choose_value({0.0, 0.0, 0.1});
       conditions.zeroed_read_probability = random_.choose_value({0.0, 0.0, 0.1});
       harness_.restart_process();
-      harness_.get_store().open_disk([](Result<void>) {});
-      // Recovery mostly reads, so this waits for its writes.
-      const std::uint64_t flush_count = harness_.disk.get_counters().flush_count;
+      bool has_finished = false;
+      harness_.get_store().open_disk([&](const Result<void>&) { has_finished = true; });
+      // Recovery mostly reads, so two crashes in three wait for its first write or flush.
+      const auto counter = random_.choose_value(
+          {&DiskCounters::read_count, &DiskCounters::write_count, &DiskCounters::flush_count});
+      const std::uint64_t old_count = harness_.disk.get_counters().*counter;
       static_cast<void>(harness_.scheduler.run_until(
-          [&] { return harness_.disk.get_counters().flush_count > flush_count; }));
-      harness_.scheduler.run_for(random_.generate_duration({}, 6 * conditions.maximum_latency));
+          [&] { return has_finished || harness_.disk.get_counters().*counter > old_count; }));
+      harness_.scheduler.run_for(random_.generate_duration(
+          {}, random_.choose_value({1, 6, 10}) * conditions.maximum_latency));
       crash_process();
     }
     conditions.read_error_probability = conditions.zeroed_read_probability = 0;

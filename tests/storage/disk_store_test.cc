@@ -216,6 +216,27 @@ TEST_F(DiskStoreTest, FoldFreesSpaceOnFullDiskWithoutCopyingData) {
   EXPECT_TRUE(read_fragment({1, 100}, kWholeChunk, LayerSet(2))->extents.empty());
 }
 
+TEST_F(DiskStoreTest, FullDiskStoresVersionsForASealAndKeepsRoomForOverwrites) {
+  fill_disk();
+  constexpr SpacePolicy kPolicy = SpacePolicy::kUseReserveOrOmitData;
+  constexpr ChunkKey kMissedKey{2, 0};
+  for (std::uint16_t block = 0; block < kBlocksPerChunk; ++block) {
+    ASSERT_TRUE(merge_fragment(kMissedKey, make_fragment(kMissedKey, {block, 1}, 1), kPolicy));
+  }
+  const std::uint64_t block_count = count_readable_blocks(kMissedKey);
+  EXPECT_GT(block_count, 0);
+  EXPECT_EQ(read_fragment(kMissedKey).value().extents.back().content, BlockContent::kUnknown);
+
+  ASSERT_TRUE(call_store<void>(&DiskStore::adopt_seal, get_partition_id(kMissedKey), kMissedKey,
+                               Version{1, 3}, std::vector{make_fragment(kMissedKey, {0, 600}, 2)},
+                               kPolicy));
+  EXPECT_EQ(count_readable_blocks(kMissedKey), block_count) << "an overwrite keeps its data";
+  EXPECT_FALSE(merge_fragment(kMissedKey, make_fragment(kMissedKey, {500, 32}, 2))) << "a repair";
+  EXPECT_TRUE(write_blocks(kMissedKey, {500, 32}));
+  ASSERT_TRUE(open_disk());
+  EXPECT_EQ(get_store().list_damaged_chunks().size(), 1);
+}
+
 TEST_F(DiskStoreTest, FullDiskAcceptsOverwriteOfBlockThatIsNotFoldedYet) {
   current_layer_id = 2;
   ASSERT_TRUE(write_blocks({2, 0}, {0, 4}));

@@ -1,6 +1,7 @@
 #include "event_search.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kobalt {
 namespace {
@@ -62,6 +63,9 @@ class EventSearch {
       if (auto model = search_with_unfinished_mutation(node)) {
         return model;
       }
+      if (auto model = search_with_partial_merge(node)) {
+        return model;
+      }
       if (!apply_event(events_[node.index], node)) {
         return std::nullopt;
       }
@@ -79,6 +83,27 @@ class EventSearch {
     return apply_mutation(event, next.model) && next.model != node.model
                ? search_from(std::move(next))
                : std::nullopt;
+  }
+
+  std::optional<ChunkModel> search_with_partial_merge(const Node& node) {
+    const ChunkEvent& event = events_[node.index];
+    if (!event.may_be_split || (event.result && event.result->has_value())) {
+      return std::nullopt;
+    }
+    ChunkFragment prefix = event.fragments.at(0);
+    BlockRange& range = prefix.extents.at(0).range;
+    for (const auto block_count = std::exchange(range.block_count, kMinPieceBlocks);
+         range.block_count < block_count; range.block_count += kMinPieceBlocks) {
+      Node next = node;
+      ++next.index;
+      if (!next.model.merge_fragment(prefix) || next.model == node.model) {
+        continue;
+      }
+      if (auto model = search_from(std::move(next))) {
+        return model;
+      }
+    }
+    return std::nullopt;
   }
 
   /// Returns false if the event's result contradicts the node.

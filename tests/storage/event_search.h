@@ -8,6 +8,8 @@
 
 namespace kobalt {
 
+inline constexpr std::uint16_t kMinPieceBlocks = 16;
+
 /// One operation on one chunk, and what the store answered.
 struct ChunkEvent {
   /// The mutations come first.
@@ -29,6 +31,8 @@ struct ChunkEvent {
   std::optional<std::size_t> end_index;
   /// Empty if the operation did not complete, or failed with kIoError.
   std::optional<Result<void>> result;
+  /// Whether the store may apply this merge in pieces, of a multiple of kMinPieceBlocks.
+  bool may_be_split = false;
 };
 
 /// What the test has done to the disk.

@@ -63,6 +63,55 @@ TEST_P(LastCommitTest, OneFlippedBitInAnyOfItsBlocksLosesNoWrite) {
   }
 }
 
+TEST_P(LastCommitTest, DamagedDataIsUnknownOrADroppedWrite) {
+  ASSERT_TRUE(write_blocks(kKey, {0, 2}));
+  ASSERT_TRUE(write_blocks(kKey, {0, 2}));
+  crash_process();
+  for (const std::uint64_t offset_bytes : find_blocks([](std::uint64_t, ByteSpan block) {
+         return identify_block(block) && identify_block(block)->version.sequence == 2;
+       })) {
+    disk.flip_bit(offset_bytes + 1000);
+    disk.flip_bit(offset_bytes + 2000);
+  }
+  ASSERT_TRUE(open_disk());
+  if (GetParam() == DiskFormat::kVersion1) {
+    EXPECT_EQ(read_fragment(kKey).value().extents.at(0).content, BlockContent::kUnknown);
+    return;
+  }
+  const auto is_dropped_after_restart = [&] {
+    EXPECT_TRUE(call_store<void>(&DiskStore::resolve_dropped_writes, kKey, false));
+    EXPECT_TRUE(open_disk());
+    return get_store().has_dropped_writes(kKey);
+  };
+  EXPECT_EQ(count_readable_blocks(kKey), 2);
+  EXPECT_TRUE(is_dropped_after_restart());
+  ASSERT_TRUE(call_store<void>(&DiskStore::rewrite_metadata));
+  EXPECT_TRUE(is_dropped_after_restart()) << "after a checkpoint";
+  ASSERT_TRUE(write_blocks(kKey, {0, 1}));
+  current_layer_id = 1;
+  ASSERT_TRUE(write_blocks(kKey, {1, 1}));
+  EXPECT_TRUE(is_dropped_after_restart()) << "a snapshot needs the second block";
+  ASSERT_TRUE(merge_fragment(kKey, make_fragment(kKey, {1, 1}, 2)));
+  EXPECT_FALSE(is_dropped_after_restart());
+}
+
+TEST_P(LastCommitTest, DamageToRecordsInOneSectorIsNoTornWrite) {
+  const std::uint64_t offset_bytes =
+      mutate_and_lose_power([&] { EXPECT_TRUE(write_blocks(kKey, {0, 1})); }).at(0);
+  disk.flip_bit(offset_bytes + 100);
+  disk.flip_bit(offset_bytes + 101);
+  EXPECT_EQ(get_error_code(open_disk()), ErrorCode::kCorrupted);
+}
+
+TEST_P(LastCommitTest, DamagedPaddingLosesNoWrite) {
+  const std::uint64_t offset_bytes =
+      mutate_and_lose_power([&] { EXPECT_TRUE(write_blocks(kKey, {0, 1})); }).at(0);
+  disk.flip_bit(offset_bytes + 1000);
+  disk.flip_bit(offset_bytes + 2000);
+  ASSERT_TRUE(open_disk());
+  EXPECT_EQ(count_readable_blocks(kKey), 1);
+}
+
 TEST_P(LastCommitTest, FlippedBitsInItAndInItsPredecessorAreDamage) {
   const std::vector<std::uint64_t> offsets = mutate_and_lose_power([&] {
     EXPECT_TRUE(write_blocks(kKey, {0, 1}, BlockContent::kZero));

@@ -289,6 +289,20 @@ bool StoreWorkload::can_submit_to(const ChunkKey& key) {
          (removal_->layer_map && removal_->remaining_operation_count-- > 0);
 }
 
+/// The search tries each prefix of the pieces, for one write at a time. A full disk or a lost page
+/// could refuse any subset of them.
+bool StoreWorkload::can_explain_split_write(const ChunkKey& key) {
+  const DiskUsage usage = harness_.get_store().get_usage();
+  const std::uint64_t running_bytes =
+      std::uint64_t{running_count_} * max_write_blocks_ * kBlockBytes;
+  return !is_page_damaged_ && usage.used_bytes + running_bytes < usage.capacity_bytes / 10 * 8 &&
+         std::ranges::none_of(
+             get_history(key).events,
+             [](const ChunkEvent& event) {
+               return event.may_be_split && !(event.result && event.result->has_value());
+             });
+}
+
 void StoreWorkload::submit_write(const ChunkKey& key) {
   ChunkFragment fragment{.extents = {choose_extent(choose_range())},
                          .layer_id = static_cast<LayerId>(random_.generate_below(layer_count_))};
@@ -306,8 +320,11 @@ void StoreWorkload::submit_write(const ChunkKey& key) {
   }
   ChunkEvent& event = start_event(key, {Kind::kMerge, {fragment}});
   fill_fragment_data(key, fragment);
-  // The search takes each merge as atomic, and the store splits none of the background.
-  const IoContext io{.is_background = fragment.checksums.size() > 16 || random_.generate_bool(0.1)};
+  // The store splits no merge of the background.
+  const bool is_large = fragment.extents.size() == 1 && fragment.checksums.size() > kMinPieceBlocks;
+  const IoContext io{.is_background =
+                         (is_large && !can_explain_split_write(key)) || random_.generate_bool(0.1)};
+  event.may_be_split = is_large && !io.is_background;
   harness_.get_store().merge_fragment(
       StoreHarness::get_partition_id(key), key, std::move(fragment), choose_space_policy(), io,
       [this, key, &event](Result<void> result) { finish_event(key, event, result); });

@@ -71,6 +71,7 @@ class StoreWorkload {
   LayerMap choose_layer_map();
   SpacePolicy choose_space_policy();
   [[nodiscard]] bool can_submit_to(const ChunkKey& key);
+  [[nodiscard]] bool can_explain_split_write(const ChunkKey& key);
   void submit_write(const ChunkKey& key);
   void submit_repair(const ChunkKey& key);
   void submit_seal(const ChunkKey& key);

@@ -105,6 +105,12 @@ bool DiskSet::has_absent_disk() const {
   });
 }
 
+bool DiskSet::has_offline_disk() const {
+  return std::ranges::any_of(build_heartbeat().disks(), [&](const proto::DiskReport& report) {
+    return is_needed(report.disk_id()) && report.condition() == proto::DISK_OFFLINE;
+  });
+}
+
 bool DiskSet::lacks_registered_disks() const {
   return !registration_.disks().empty() &&
          std::ranges::none_of(registration_.disks(), [&](const proto::DiskState& state) {

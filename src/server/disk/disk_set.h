@@ -27,6 +27,9 @@ class DiskSet {
   /// Includes the closed disks. The list only grows.
   [[nodiscard]] const DiskList& get_disks() const { return disks_; }
   [[nodiscard]] bool has_absent_disk() const;
+  /// Whether an absent disk may still return with its copies, because it is not known to have
+  /// failed.
+  [[nodiscard]] bool has_offline_disk() const;
   /// Whether some disk is registered, and no path has shown the label of one.
   [[nodiscard]] bool lacks_registered_disks() const;
   /// Leaves out what depends on the partitions.

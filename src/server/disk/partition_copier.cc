@@ -29,9 +29,13 @@ void PartitionCopier::list_equal_partitions(Callback<std::vector<PartitionId>> c
       },
       [this, callback = std::move(callback)](const auto& result) mutable {
         callback(result.map([&](const auto& digests) {
+          // The copy would not know of the dropped writes.
+          const std::vector<ListedChunk> dropped = source_.list_chunks_with_dropped_writes();
           std::vector<PartitionId> equal_partitions;
           for (std::size_t index = 0; index < partition_ids_.size(); ++index) {
-            if (digests[0][index] == digests[1][index]) {
+            if (digests[0][index] == digests[1][index] &&
+                std::ranges::count(dropped, partition_ids_[index], &ListedChunk::partition_id) ==
+                    0) {
               equal_partitions.push_back(partition_ids_[index]);
             }
           }
@@ -128,7 +132,15 @@ void PartitionCopier::copy_next_pieces() {
           result ? copy_next_pieces() : finish_chunk(result);
         }));
   } else if (needs_seal_) {
-    // The data is in place, so the versions suffice.
+    // The data is in place, so the versions suffice. If that of an unknown block is not, the
+    // adoption must fail.
+    for (ChunkFragment& layer : source_layers_) {
+      for (BlockExtent& extent : layer.extents) {
+        if (extent.content == BlockContent::kUnknown) {
+          extent.content = BlockContent::kOmittedData;
+        }
+      }
+    }
     const auto& [partition_id, key] = remaining_chunks_.back();
     const Version seal = source_layers_.front().seal;
     target_.adopt_seal(
@@ -148,13 +160,46 @@ void PartitionCopier::copy_piece(const Piece& piece, Callback<void> callback) {
       return;
     }
     blocks->layer_id = piece.layer_id;
-    const auto& [partition_id, key] = remaining_chunks_.back();
-    target_.merge_fragment(partition_id, key, std::move(*blocks), SpacePolicy::kKeepReserve,
-                           kBackgroundIo, std::move(callback));
+    store_piece(std::move(*blocks), std::move(callback));
   };
   source_.read_fragment(remaining_chunks_.back().second, LayerSet(piece.layer_id), piece.range,
                         ReadMode::kWithData, kBackgroundIo,
                         lifetime_.guard(std::move(store_blocks)));
+}
+
+void PartitionCopier::store_piece(ChunkFragment blocks, Callback<void> callback) {
+  const auto unknown =
+      std::ranges::find(blocks.extents, BlockContent::kUnknown, &BlockExtent::content);
+  if (unknown == blocks.extents.end()) {
+    store_fragment(std::move(blocks), std::move(callback));
+    return;
+  }
+  const BlockExtent extent = *unknown;
+  const LayerId layer_id = blocks.layer_id;
+  blocks.extents.erase(unknown);
+  auto store_fetched = [this, blocks = std::move(blocks),
+                        callback = std::move(callback)](Result<ChunkFragment> fetched) mutable {
+    if (!fetched) {
+      callback(make_error(ErrorCode::kRecovering, "{}", fetched.error().message));
+      return;
+    }
+    fetched->layer_id = blocks.layer_id;
+    store_fragment(
+        std::move(*fetched),
+        lifetime_.guard([this, blocks = std::move(blocks),
+                         callback = std::move(callback)](const Result<void>& stored) mutable {
+          stored && !blocks.extents.empty() ? store_piece(std::move(blocks), std::move(callback))
+                                            : callback(stored);
+        }));
+  };
+  fetch_extent_(remaining_chunks_.back().second, layer_id, extent,
+                lifetime_.guard(std::move(store_fetched)));
+}
+
+void PartitionCopier::store_fragment(ChunkFragment blocks, Callback<void> callback) {
+  const auto& [partition_id, key] = remaining_chunks_.back();
+  target_.merge_fragment(partition_id, key, std::move(blocks), SpacePolicy::kKeepReserve,
+                         kBackgroundIo, std::move(callback));
 }
 
 void PartitionCopier::finish_chunk(const Result<void>& result) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/block_table.h"
@@ -8,16 +9,26 @@
 
 namespace kobalt {
 
-/// Copies partitions from one store to another in the background, with their layers, seals and
-/// unknown blocks, while the source may still change. It may be destroyed inside its callback.
+/// Copies partitions from one store to another in the background, with their layers and seals,
+/// while the source may still change. It may be destroyed inside its callback.
+///
+/// It never stores a block as unknown, because the source's device may yet return that block.
 class PartitionCopier {
  public:
-  /// The stores outlive the copier.
-  PartitionCopier(DiskStore& source, DiskStore& target, std::vector<PartitionId> partition_ids)
-      : source_(source), target_(target), partition_ids_(std::move(partition_ids)) {}
+  /// Returns exactly the data of an extent of one layer, from a copy other than the source's.
+  using ExtentFetcher =
+      std::function<void(const ChunkKey&, LayerId, const BlockExtent&, Callback<ChunkFragment>)>;
 
-  /// Copies the chunks that differ, and returns how many blocks that took. It skips a chunk that is
-  /// damaged, or that a seal changes meanwhile.
+  /// The stores outlive the copier.
+  PartitionCopier(DiskStore& source, DiskStore& target, std::vector<PartitionId> partition_ids,
+                  ExtentFetcher fetch_extent)
+      : source_(source),
+        target_(target),
+        partition_ids_(std::move(partition_ids)),
+        fetch_extent_(std::move(fetch_extent)) {}
+
+  /// Copies the chunks that differ, and returns how many blocks that took. It skips a chunk with a
+  /// lost slot, with an unknown block that cannot be fetched, or that a seal changes meanwhile.
   void copy_differences(Callback<std::uint64_t> callback);
 
   /// Returns the partitions that both stores hold identically.
@@ -40,11 +51,14 @@ class PartitionCopier {
   void select_pieces(const Layers& target_layers);
   void copy_next_pieces();
   void copy_piece(const Piece& piece, Callback<void> callback);
+  void store_piece(ChunkFragment blocks, Callback<void> callback);
+  void store_fragment(ChunkFragment blocks, Callback<void> callback);
   void finish_chunk(const Result<void>& result);
 
   DiskStore& source_;
   DiskStore& target_;
   std::vector<PartitionId> partition_ids_;
+  ExtentFetcher fetch_extent_;
 
   Callback<std::uint64_t> callback_;
   std::uint64_t copied_block_count_ = 0;

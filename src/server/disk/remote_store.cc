@@ -1,5 +1,6 @@
 #include "server/disk/remote_store.h"
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <utility>
@@ -45,6 +46,12 @@ class RemoteStore final : public DiskStore {
   [[nodiscard]] std::vector<ListedChunk> list_damaged_chunks() const override {
     return call_getter(&DiskStore::list_damaged_chunks);
   }
+  [[nodiscard]] bool has_dropped_writes(const ChunkKey& key) const override {
+    return std::ranges::binary_search(chunks_with_dropped_writes_, key, {}, &ListedChunk::key);
+  }
+  [[nodiscard]] std::vector<ListedChunk> list_chunks_with_dropped_writes() const override {
+    return chunks_with_dropped_writes_;
+  }
   [[nodiscard]] std::vector<VolumeId> list_volumes() const override {
     return call_getter(&DiskStore::list_volumes);
   }
@@ -71,7 +78,7 @@ class RemoteStore final : public DiskStore {
   }
 
   void open_disk(Callback<void> callback) override {
-    submit_operation(&DiskStore::open_disk, std::move(callback));
+    submit_operation(&DiskStore::open_disk, refresh_dropped_writes_before(std::move(callback)));
   }
   void salvage_disk(Callback<void> callback) override {
     submit_operation(&DiskStore::salvage_disk, std::move(callback));
@@ -106,6 +113,11 @@ class RemoteStore final : public DiskStore {
                      std::vector<ChunkFragment> layers, Callback<void> callback) override {
     submit_operation(&DiskStore::restore_slots, std::move(callback), key, seal, lost_slots,
                      std::move(layers));
+  }
+  void resolve_dropped_writes(const ChunkKey& key, bool is_unconditional,
+                              Callback<void> callback) override {
+    submit_operation(&DiskStore::resolve_dropped_writes,
+                     refresh_dropped_writes_before(std::move(callback)), key, is_unconditional);
   }
   void invalidate_block(const ChunkKey& key, LayerId layer_id, std::uint32_t block_index,
                         Version version, Callback<void> callback) override {
@@ -221,6 +233,16 @@ class RemoteStore final : public DiskStore {
     return loop_.call_exclusively([&] { return (*store_.*getter)(); });
   }
 
+  /// Every request asks for these chunks, so the main loop has a copy.
+  Callback<void> refresh_dropped_writes_before(Callback<void> callback) {
+    return [this, callback = std::move(callback)](Result<void> result) mutable {
+      if (result) {
+        chunks_with_dropped_writes_ = call_getter(&DiskStore::list_chunks_with_dropped_writes);
+      }
+      callback(std::move(result));
+    };
+  }
+
   // The remote loop reads these three.
   RemoteLoop& loop_;
   ReturnPath return_path_;
@@ -229,6 +251,7 @@ class RemoteStore final : public DiskStore {
   FailureHandler failure_handler_;
   mutable DiskLabel label_;
   mutable std::string owner_record_;
+  std::vector<ListedChunk> chunks_with_dropped_writes_;
   std::size_t& pending_count_;
   LogPosition log_position_ = 0;
   SlotTable<std::unique_ptr<Operation>> operations_;

@@ -100,6 +100,67 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
       is_incomplete_ = true;
     }
     plan_ = own_image_.plan_merge(source_image_);
+    if (request_.space_policy == SpacePolicy::kUseReserveOrOmitData) {
+      unasked_ids_ = list_other_members(context_, request_.key);
+    }
+    fetch_further_copies();
+  }
+
+  /// Finds out which blocks have a copy besides the source's.
+  void fetch_further_copies() {
+    if (unasked_ids_.empty()) {
+      check_unknown_blocks();
+      return;
+    }
+    const ServerId member_id = unasked_ids_.back();
+    unasked_ids_.pop_back();
+    if (member_id == request_.source_id || context_.peers.is_unreachable(member_id)) {
+      has_absent_member_ |= member_id != request_.source_id;
+      fetch_further_copies();
+      return;
+    }
+    ChunkSource(context_, request_.key, member_id, request_.urgency)
+        .fetch_versions(own_image_,
+                        std::bind_front(&ChunkMerge::handle_further_copy, shared_from_this()));
+  }
+
+  void handle_further_copy(const Result<ChunkVersions>& versions) {
+    if (versions) {
+      further_copies_.emplace_back(versions->layers, get_layer_map());
+    } else if (versions.error().code == ErrorCode::kRecovering ||
+               versions.error().code == ErrorCode::kIoError) {
+      has_absent_member_ = true;
+    } else {
+      finish_merge(forward_error(versions));
+    }
+    if (check_still_valid()) {
+      fetch_further_copies();
+    }
+  }
+
+  /// Whether the block may be acknowledged or sealed. Any other would be sealed with one copy, so
+  /// that one lost disk made it unreadable. The attached client's own failed writes are such
+  /// blocks.
+  [[nodiscard]] bool may_omit_data(LayerId layer_id, BlockIndex index) const {
+    const Version version = source_image_.get_layer(layer_id)[index].version;
+    return version <= source_seal_ ||
+           (has_absent_member_ &&
+            version.generation < context_.view.get_issued_generation(request_.key.volume_id)) ||
+           std::ranges::any_of(further_copies_, [&](const ChunkImage& image) {
+             const BlockTable::Block& block = image.get_layer(layer_id)[index];
+             return block.version == version && block.content == BlockContent::kOmittedData;
+           });
+  }
+
+  [[nodiscard]] SpacePolicy choose_space_policy(const MergeStep& step) const {
+    const bool needs_data =
+        request_.space_policy == SpacePolicy::kUseReserveOrOmitData &&
+        !std::ranges::all_of(step.blocks,
+                             std::bind_front(&ChunkMerge::may_omit_data, this, step.layer_id));
+    return needs_data ? SpacePolicy::kUseReserve : request_.space_policy;
+  }
+
+  void check_unknown_blocks() {
     if (plan_.unknown_blocks.empty()) {
       start_steps();
     } else {
@@ -229,7 +290,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   void store_blocks(const MergeStep* step, ChunkFragment fragment) {
     fragment.layer_id = step->layer_id;
     get_store().merge_fragment(partition_id_, request_.key, std::move(fragment),
-                               request_.space_policy, get_io_context(request_.urgency),
+                               choose_space_policy(*step), get_io_context(request_.urgency),
                                make_continuation(&ChunkMerge::finish_step));
   }
 
@@ -289,6 +350,9 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   MemberList unasked_ids_;
   /// Those of the other members that have answered, if the source has an unknown block.
   absl::btree_map<ServerId, ChunkImage> member_images_;
+  /// The same for kUseReserveOrOmitData, and whether one is unreachable or has no usable copy.
+  std::vector<ChunkImage> further_copies_;
+  bool has_absent_member_ = false;
   Version source_seal_;
   bool has_source_lost_slots_ = false;
   /// The source cannot supply a block that this server may need.
@@ -304,7 +368,27 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
 void merge_chunk(const ReplicaContext& context, const ChunkMergeRequest& request,
                  Callback<std::uint64_t> callback) {
   KOBALT_CHECK(request.source_id != context.options.server_id);
-  std::make_shared<ChunkMerge>(context, request, std::move(callback))->start_merge();
+  const auto start_merge = [&context, request](SpacePolicy space_policy,
+                                               Callback<std::uint64_t> finish) {
+    ChunkMergeRequest attempt = request;
+    attempt.space_policy = space_policy;
+    std::make_shared<ChunkMerge>(context, attempt, std::move(finish))->start_merge();
+  };
+  if (request.space_policy != SpacePolicy::kUseReserveOrOmitData) {
+    start_merge(request.space_policy, std::move(callback));
+  } else if (!context.get_row(context.locate_chunk(request.key))
+                  .replicas.contains(context.options.server_id)) {
+    // The target of a move would count as synchronized without the data.
+    start_merge(SpacePolicy::kUseReserve, std::move(callback));
+  } else {
+    // A disk with room need not wait for the other members.
+    start_merge(SpacePolicy::kUseRepairReserve, [start_merge, callback = std::move(callback)](
+                                                    const Result<std::uint64_t>& result) mutable {
+      get_error_code(result) == ErrorCode::kNoSpace
+          ? start_merge(SpacePolicy::kUseReserveOrOmitData, std::move(callback))
+          : callback(result);
+    });
+  }
 }
 
 void merge_from_sources(const ReplicaContext& context, ChunkMergeRequest request,

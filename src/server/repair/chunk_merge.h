@@ -13,6 +13,7 @@ struct ChunkMergeRequest {
   /// The merge fails if the partition's members have changed since this epoch.
   Epoch start_epoch = 0;
   Urgency urgency = Urgency::kBackground;
+  /// With kUseReserveOrOmitData, only data that may have two copies elsewhere is omitted.
   SpacePolicy space_policy = SpacePolicy::kKeepReserve;
 };
 

@@ -69,20 +69,38 @@ void ChunkRepairer::recover_chunk(const ChunkKey& key, RecoveryState recovery, U
                                     [&](ServerId id) { return context_.peers.is_unreachable(id); }),
                      source_ids.end());
   }
-  merge_from_sources(context_, {key, 0, context_.view.get_epoch(), urgency}, std::move(source_ids),
-                     [this, key, recovery,
-                      precondition = ChunkPrecondition(context_, key, context_.view.get_epoch()),
-                      done = std::move(done)](const SourceErrors& errors) mutable {
-                       if (precondition.check_unchanged() &&
-                           std::ranges::all_of(errors, [&](const SourceError& failure) {
-                             return satisfies_recovery(
-                                 recovery,
-                                 classify_merge_error(context_, failure.source_id, failure.error));
-                           })) {
-                         context_.partitions.mark_chunk_recovered(key);
-                       }
-                       done();
-                     });
+  const PartitionId partition_id = context_.locate_chunk(key);
+  const bool has_dropped_writes = context_.get_store(partition_id).has_dropped_writes(key);
+  const bool asks_every_member = source_ids.size() == list_other_members(context_, key).size();
+  auto finish = [=, this,
+                 precondition = ChunkPrecondition(context_, key, context_.view.get_epoch()),
+                 done = std::move(done)](const SourceErrors& errors) mutable {
+    if (!precondition.check_unchanged()) {
+      done();
+      return;
+    }
+    if (context_.partitions.get_recovery(partition_id) != RecoveryState::kNone &&
+        std::ranges::all_of(errors, [&](const SourceError& failure) {
+          return satisfies_recovery(
+              recovery, classify_merge_error(context_, failure.source_id, failure.error));
+        })) {
+      context_.partitions.mark_chunk_recovered(key);
+    }
+    if (!has_dropped_writes) {
+      done();
+      return;
+    }
+    context_.get_store(partition_id)
+        .resolve_dropped_writes(
+            key, asks_every_member && has_every_source_answered(errors),
+            context_.lifetime.guard(
+                [done = std::move(done)](const Result<void>& /*result*/) mutable { done(); }));
+  };
+  merge_from_sources(
+      context_,
+      {key, 0, context_.view.get_epoch(), urgency,
+       has_dropped_writes ? SpacePolicy::kUseReserveOrOmitData : SpacePolicy::kKeepReserve},
+      std::move(source_ids), std::move(finish));
 }
 
 void ChunkRepairer::merge_for_seal(const ChunkKey& key, MemberList source_ids,
@@ -119,10 +137,13 @@ void ChunkRepairer::start_or_join_merge(const ChunkKey& key, ServerId source_id,
 void ChunkRepairer::start_seal_merge(const ChunkKey& key, ServerId source_id,
                                      Callback<std::uint64_t> callback) {
   const ChunkMergeRequest request{key, source_id, context_.view.get_epoch(), Urgency::kGuest,
-                                  SpacePolicy::kUseReserve};
+                                  SpacePolicy::kUseReserveOrOmitData};
   merge_chunk(
       context_, request,
       [this, request, callback = std::move(callback)](const Result<std::uint64_t>& result) mutable {
+        if (result.value_or(0) > 0) {
+          report_omitted_data(request.key);
+        }
         // Equal copies have different digests while only one server knows of the finalization.
         if (result && *result == 0 && !context_.view.is_finalized()) {
           context_.peers.fetch_update(request.source_id);
@@ -132,12 +153,34 @@ void ChunkRepairer::start_seal_merge(const ChunkKey& key, ServerId source_id,
           return;
         }
         // Another member may have a good copy of the block; the source is then merged once more.
-        merge_from_sources(context_, request, list_other_members(context_, request.key),
-                           [this, request, callback = std::move(callback)](
-                               const SourceErrors& /*errors*/) mutable {
-                             merge_chunk(context_, request, std::move(callback));
-                           });
+        merge_from_sources(
+            context_, request, list_other_members(context_, request.key),
+            [this, request, callback = std::move(callback)](const SourceErrors& errors) mutable {
+              // If that copy does not fit, the guest must not be told that none exists.
+              const auto full =
+                  std::ranges::find(errors, ErrorCode::kNoSpace,
+                                    [](const SourceError& failure) { return failure.error.code; });
+              full != errors.end() ? callback(tl::unexpected(full->error))
+                                   : merge_chunk(context_, request, std::move(callback));
+            });
       });
+}
+
+void ChunkRepairer::report_omitted_data(const ChunkKey& key) {
+  const PartitionId partition_id = context_.locate_chunk(key);
+  if (!context_.partitions.has_copy(partition_id)) {
+    return;
+  }
+  const auto has_unknown_block = [](const ChunkFragment& layer) {
+    return count_blocks(layer, BlockContent::kUnknown) > 0;
+  };
+  context_.get_store(partition_id)
+      .read_layers(
+          key, context_.lifetime.guard([=, this](const Result<std::vector<ChunkFragment>>& layers) {
+            if (layers && std::ranges::any_of(*layers, has_unknown_block)) {
+              damage_repairer_.report_damage(key);
+            }
+          }));
 }
 
 }  // namespace kobalt

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "server/repair/chunk_merge.h"
+#include "server/repair/damage_repairer.h"
 
 namespace kobalt {
 
@@ -17,7 +18,8 @@ inline Error make_recovering_error() { return {ErrorCode::kRecovering, "recoveri
 /// is recovering (rule R10), and those that a client is about to seal (rule R6).
 class ChunkRepairer {
  public:
-  explicit ChunkRepairer(const ReplicaContext& context) : context_(context) {}
+  ChunkRepairer(const ReplicaContext& context, DamageRepairer& damage_repairer)
+      : context_(context), damage_repairer_(damage_repairer) {}
 
   /// Returns whether recovery lets this replica count in a quorum for the chunk. If not, it starts
   /// the chunk's recovery. `request_tag` is equal in the repetitions of a client's request. A
@@ -43,8 +45,11 @@ class ChunkRepairer {
   void recover_chunk(const ChunkKey& key, RecoveryState recovery, Urgency urgency, Task done);
   void start_or_join_merge(const ChunkKey& key, ServerId source_id, Callback<void> callback);
   void start_seal_merge(const ChunkKey& key, ServerId source_id, Callback<std::uint64_t> callback);
+  /// Reports the chunk as damaged if a merge has left blocks unknown for lack of space.
+  void report_omitted_data(const ChunkKey& key);
 
   const ReplicaContext& context_;
+  DamageRepairer& damage_repairer_;
   RecoveryQueue paced_queue_{Urgency::kUrgent, 8};
   RecoveryQueue guest_queue_{Urgency::kGuest, 32};
   /// The recent refusals, by chunk and request tag.

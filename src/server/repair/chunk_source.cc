@@ -1,6 +1,7 @@
 #include "server/repair/chunk_source.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "protocol/messages/layer_codec.h"
 #include "server/repair/chunk_buckets.h"
@@ -14,6 +15,34 @@ Result<ChunkVersions> decode_inspection(const proto::InspectChunkReply& reply) {
   return decode_layers(Message{to_byte_span(reply.layers())})
       .map([&](std::vector<ChunkFragment> layers) {
         return ChunkVersions{std::move(layers), SlotMask(reply.lost_slots())};
+      });
+}
+
+void fetch_extent_from_members(const ReplicaContext& context, const ChunkKey& key, LayerId layer_id,
+                               const BlockExtent& extent, MemberList member_ids,
+                               Callback<ChunkFragment> callback) {
+  if (member_ids.empty()) {
+    callback(make_error(ErrorCode::kCorrupted,
+                        "no member has a good copy of volume_id={} chunk_index={} first_block={}",
+                        key.volume_id, key.chunk_index, extent.range.first_block));
+    return;
+  }
+  const ChunkSource source(context, key, member_ids.front(), Urgency::kBackground);
+  member_ids.erase(member_ids.begin());
+  std::vector<BlockIndex> blocks(extent.range.block_count);
+  std::iota(blocks.begin(), blocks.end(), extent.range.first_block);
+  source.fetch_blocks(
+      layer_id, blocks, false,
+      [=, &context, callback = std::move(callback)](Result<ChunkFragment> fragment) mutable {
+        if (fragment && count_blocks(*fragment, BlockContent::kData) == extent.range.block_count &&
+            std::ranges::all_of(fragment->extents, [&](const BlockExtent& fetched) {
+              return fetched.version == extent.version;
+            })) {
+          callback(std::move(fragment));
+        } else {
+          fetch_extent_from_members(context, key, layer_id, extent, member_ids,
+                                    std::move(callback));
+        }
       });
 }
 
@@ -33,6 +62,9 @@ void ChunkSource::call_source(Method<Request, Reply> method, Request request,
                               std::uint64_t data_bytes) const {
   *request.mutable_chunk() = encode_chunk_id(key_);
   request.set_layer_map_revision(layer_map_revision_);
+  const PartitionId partition_id = context_.locate_chunk(key_);
+  request.set_awaits_offline_disk(context_.partitions.has_copy(partition_id) &&
+                                  context_.get_store(partition_id).has_dropped_writes(key_));
   // The source refuses an old revision as a stale epoch, and would refuse every repetition.
   auto is_obsolete = [&view = context_.view, volume_id = key_.volume_id,
                       revision = layer_map_revision_] {
@@ -134,6 +166,12 @@ MemberList list_other_members(const ReplicaContext& context, const ChunkKey& key
     }
   }
   return members;
+}
+
+void fetch_intact_extent(const ReplicaContext& context, const ChunkKey& key, LayerId layer_id,
+                         const BlockExtent& extent, Callback<ChunkFragment> callback) {
+  fetch_extent_from_members(context, key, layer_id, extent, list_other_members(context, key),
+                            std::move(callback));
 }
 
 }  // namespace kobalt

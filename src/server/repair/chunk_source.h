@@ -64,4 +64,9 @@ class ChunkPrecondition {
 /// Returns the members of the chunk's partition without this server, those that answer first.
 MemberList list_other_members(const ReplicaContext& context, const ChunkKey& key);
 
+/// Returns the data of `extent`, which has at most kMaxBlocksPerFetch blocks, from the first other
+/// member that has all of it intact in that version. Fails with kCorrupted if none has.
+void fetch_intact_extent(const ReplicaContext& context, const ChunkKey& key, LayerId layer_id,
+                         const BlockExtent& extent, Callback<ChunkFragment> callback);
+
 }  // namespace kobalt

@@ -27,6 +27,13 @@ std::vector<BlockRange> list_slot_ranges(SlotMask slots) {
 
 }  // namespace
 
+bool has_every_source_answered(const SourceErrors& errors) {
+  return std::ranges::all_of(errors, [](const SourceError& failure) {
+    return failure.error.code == ErrorCode::kCorrupted ||
+           failure.error.code == ErrorCode::kRecovering;
+  });
+}
+
 DamageRepairer::DamageRepairer(const ReplicaContext& context)
     : context_(context), attempt_timer_(context.loop), poll_timer_(context.loop) {
   poll_timer_.start({}, [this] { poll_stores(); });
@@ -83,8 +90,9 @@ DamageRepairer::DamagedChunk* DamageRepairer::track_chunk(const ChunkKey& key) {
     return &entry->second;
   }
   const PartitionId partition_id = context_.locate_chunk(key);
-  if (chunks_.size() == kMaxTrackedChunks || !context_.partitions.has_copy(partition_id) ||
-      context_.view.is_deleted(key.volume_id)) {
+  // One chunk is always tracked, so that its partition counts as incomplete.
+  if ((chunks_.size() >= kMaxTrackedChunks && chunk_counts_.contains(partition_id)) ||
+      !context_.partitions.has_copy(partition_id) || context_.view.is_deleted(key.volume_id)) {
     return nullptr;
   }
   spdlog::warn("found damage in volume_id={} chunk_index={}", key.volume_id, key.chunk_index);
@@ -113,7 +121,17 @@ void DamageRepairer::update_partition(PartitionId partition_id) {
 void DamageRepairer::poll_stores() {
   poll_timer_.start(kPollInterval, [this] { poll_stores(); });
   for (const Disk* disk : context_.assignment.get_disks()) {
-    for (const ListedChunk& chunk : disk->get_store().list_damaged_chunks()) {
+    DiskStore& store = disk->get_store();
+    std::vector<ListedChunk> chunks = store.list_damaged_chunks();
+    for (const ListedChunk& chunk : store.list_chunks_with_dropped_writes()) {
+      if (context_.partitions.is_member(chunk.partition_id) &&
+          !context_.view.is_deleted(chunk.key.volume_id)) {
+        chunks.push_back(chunk);
+      } else {
+        store.resolve_dropped_writes(chunk.key, true, [](const Result<void>& /*result*/) {});
+      }
+    }
+    for (const ListedChunk& chunk : chunks) {
       // The archive and the quarantine have partition ids outside the map.
       if (context_.partitions.has_copy(chunk.partition_id) &&
           &context_.partitions.get_disk(chunk.partition_id) == disk) {
@@ -203,10 +221,24 @@ void DamageRepairer::merge_from_members(const ChunkKey& key) {
   }
   merge_from_sources(context_, {key, 0, context_.view.get_epoch(), Urgency::kUrgent},
                      list_other_members(context_, key), [this, key](const SourceErrors& errors) {
-                       check_unknown_blocks(key, std::ranges::all_of(errors, [](const auto& entry) {
-                                              return entry.error.code == ErrorCode::kCorrupted;
-                                            }));
+                       resolve_dropped_writes(key, errors);
                      });
+}
+
+void DamageRepairer::resolve_dropped_writes(const ChunkKey& key, const SourceErrors& errors) {
+  const bool has_every_member_answered = std::ranges::all_of(
+      errors,
+      [](const SourceError& failure) { return failure.error.code == ErrorCode::kCorrupted; });
+  DiskStore* store = find_store(key);
+  if (store != nullptr && store->has_dropped_writes(key)) {
+    store->resolve_dropped_writes(
+        key, has_every_source_answered(errors),
+        context_.lifetime.guard([=, this](const Result<void>& /*result*/) {
+          check_unknown_blocks(key, has_every_member_answered);
+        }));
+  } else if (store != nullptr) {
+    check_unknown_blocks(key, has_every_member_answered);
+  }
 }
 
 void DamageRepairer::check_unknown_blocks(const ChunkKey& key, bool has_every_member_answered) {
@@ -232,7 +264,7 @@ void DamageRepairer::check_unknown_blocks(const ChunkKey& key, bool has_every_me
     if (layers && has_every_member_answered) {
       chunk.unrepairable_ranges = ranges;
     }
-    finish_attempt(key, layers && ranges.empty());
+    finish_attempt(key, layers && ranges.empty() && !store->has_dropped_writes(key));
   };
   if (DiskStore* store = find_store(key)) {
     store->read_layers(key, context_.lifetime.guard(handle_layers));

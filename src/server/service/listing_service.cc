@@ -123,8 +123,19 @@ std::vector<PartitionId> ListingService::list_nonvoting_partitions(
   // A scan of all partitions would be most of the cost of a listing this short.
   constexpr ChunkIndex kMaxLocatedChunkCount = 512;
   const PartitionTable& partitions = context_.partitions;
+  absl::btree_set<PartitionId> partitions_with_dropped_writes;
+  for (const Disk* disk : context_.assignment.get_disks()) {
+    for (const ListedChunk& chunk : disk->get_store().list_chunks_with_dropped_writes()) {
+      if (chunk.key.volume_id == request.header().volume_id() &&
+          chunk.key.chunk_index >= request.first_chunk() &&
+          chunk.key.chunk_index < request.end_chunk()) {
+        partitions_with_dropped_writes.insert(chunk.partition_id);
+      }
+    }
+  }
   const auto is_nonvoting = [&](PartitionId partition_id) {
-    return partitions.get_recovery(partition_id) != RecoveryState::kNone;
+    return partitions.get_recovery(partition_id) != RecoveryState::kNone ||
+           partitions_with_dropped_writes.contains(partition_id);
   };
   if (request.end_chunk() - request.first_chunk() > kMaxLocatedChunkCount) {
     std::vector<PartitionId> partition_ids;

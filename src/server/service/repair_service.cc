@@ -289,6 +289,12 @@ Result<DiskStore*> RepairService::admit_chunk_request(const Request& request) co
   }
   if (context_.partitions.get_chunk_recovery(partition_id, key) == RecoveryState::kDiskFailed &&
       !is_mutated("r10_merge_from_failed_disk")) {
+    if (request.awaits_offline_disk() && context_.assignment.find_disk(partition_id) == nullptr &&
+        context_.has_offline_disk()) {
+      return make_error(ErrorCode::kIoError,
+                        "server {} may have partition_id={} on an offline disk",
+                        context_.options.server_id, partition_id);
+    }
     return make_error(ErrorCode::kRecovering, "server {} lost its copy of partition_id={}",
                       context_.options.server_id, partition_id);
   }

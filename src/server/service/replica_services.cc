@@ -24,8 +24,8 @@ proto::ReadQuarantineReply encode_quarantine(bool has_absent_disk,
 
 ReplicaServices::ReplicaServices(const ReplicaContext& context, const RpcContext& rpc,
                                  RpcServer& rpc_server)
-    : chunk_repairer_(context),
-      damage_repairer_(context),
+    : damage_repairer_(context),
+      chunk_repairer_(context, damage_repairer_),
       quarantine_(context),
       content_checker_(context, damage_repairer_, quarantine_),
       scheduler_(context),

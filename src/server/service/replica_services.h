@@ -22,8 +22,8 @@ class ReplicaServices {
  private:
   void register_scrub_methods(RpcServer& rpc_server);
 
-  ChunkRepairer chunk_repairer_;
   DamageRepairer damage_repairer_;
+  ChunkRepairer chunk_repairer_;
   QuarantineCatalog quarantine_;
   ContentChecker content_checker_;
   RepairScheduler scheduler_;

@@ -9,14 +9,14 @@ namespace {
 constexpr std::uint64_t kFullPercent = 92;
 
 struct PurposeLimits {
-  std::uint64_t data_percent;
+  std::uint64_t data_per_mille;
   std::uint64_t table_percent;
 };
 
 /// By SpacePurpose. The last 2% of the data area holds the new copies of blocks that are being
 /// overwritten. Discards must leave room for data in a chunk table of fixed size.
-constexpr std::array<PurposeLimits, 6> kPurposeLimits = {
-    {{94, 75}, {93, 88}, {95, 94}, {96, 100}, {97, 100}, {98, 100}}};
+constexpr std::array<PurposeLimits, 7> kPurposeLimits = {
+    {{940, 75}, {930, 88}, {950, 94}, {955, 94}, {965, 100}, {973, 100}, {980, 100}}};
 
 constexpr std::uint64_t kMaxCommitLogBytes = 256 << 10;
 /// With the largest mutation, covers how far a commit and the overlay can exceed their limits.
@@ -80,7 +80,7 @@ bool CapacityPolicy::can_add_blocks(std::uint64_t block_count, SpacePurpose purp
     return false;
   }
   return get_used_blocks() + block_count <=
-         get_percent_of_data_blocks(get_limits(purpose).data_percent);
+         state_.allocator.get_capacity_blocks() * get_limits(purpose).data_per_mille / 1000;
 }
 
 bool CapacityPolicy::can_extend_table(SpacePurpose purpose) const {

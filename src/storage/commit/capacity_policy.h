@@ -6,7 +6,15 @@
 namespace kobalt::storage {
 
 /// Why space is needed, which decides how much of the reserve may be used.
-enum class SpacePurpose : std::uint8_t { kDiscard, kData, kSeal, kIndexPage, kPageSplit, kArchive };
+enum class SpacePurpose : std::uint8_t {
+  kDiscard,
+  kData,
+  kRepair,
+  kSeal,
+  kIndexPage,
+  kPageSplit,
+  kArchive
+};
 
 /// Divides the data area, the log and the memory of a store, and reports what is left of each.
 ///

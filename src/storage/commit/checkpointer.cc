@@ -52,7 +52,16 @@ void Checkpointer::append_piece(LogPayload& payload) {
 }
 
 void Checkpointer::append_status(LogPayload& payload) {
-  if (!state_.is_version_1() && logged_status_ != state_.status) {
+  if (state_.is_version_1()) {
+    return;
+  }
+  // This is the first commit of a checkpoint, or the one that overwrites a dropped commit.
+  if (!logged_status_) {
+    for (const auto& [key, dropped] : state_.dropped_writes) {
+      encode_record(DroppedWritesRecord{key, dropped.partition_id, dropped.writes}, payload);
+    }
+  }
+  if (logged_status_ != state_.status) {
     logged_status_ = state_.status;
     encode_record(state_.status, payload);
   }

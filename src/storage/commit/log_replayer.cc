@@ -95,4 +95,13 @@ void LogReplayer::apply_record(const CheckpointPieceRecord& record) {
 
 void LogReplayer::apply_record(const DiskStatusRecord& record) { state_->status = record; }
 
+void LogReplayer::apply_record(const DroppedWritesRecord& record) {
+  if (record.writes.empty()) {
+    state_->dropped_writes.erase(record.key);
+  } else {
+    state_->dropped_writes[record.key] = {record.partition_id,
+                                          {record.writes.begin(), record.writes.end()}};
+  }
+}
+
 }  // namespace kobalt::storage

@@ -42,6 +42,7 @@ class LogReplayer {
   void apply_record(const PagedLayersRecord& record);
   void apply_record(const CheckpointPieceRecord& record);
   void apply_record(const DiskStatusRecord& record);
+  void apply_record(const DroppedWritesRecord& record);
 
   [[nodiscard]] CommitId get_commit_id() const { return state_->log_end.commit_id - 1; }
 

@@ -64,6 +64,12 @@ Result<void> LogScanner::process_window(const VerifiedBlocks& window) {
     if (needs_correction) {
       block = correct_log_block(bytes, superblock_.format_id, next_offset_);
     }
+    if (needs_correction && !block && !end_read_error_ &&
+        is_log_sector_damaged(bytes, superblock_.format_id, next_offset_,
+                              partial_commit_.point.commit_id)) {
+      return make_error(ErrorCode::kCorrupted, "the log block at offset={} is damaged",
+                        next_offset_);
+    }
     if (Result<void> result = process_block(block, needs_correction); !result) {
       return result;
     }

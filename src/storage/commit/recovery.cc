@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/commit/dropped_writes.h"
+
 namespace kobalt::storage {
 
 Recovery::Recovery(EventLoop& loop, DeviceAccess& device, SuperblockWriter& superblock_writer,
@@ -71,6 +73,7 @@ void Recovery::verify_unconfirmed_commit(LogCommit commit) {
         } else {
           spdlog::debug("dropping the interrupted commit at commit_id={}",
                         last_commit_->get_commit().point.commit_id);
+          record_dropped_commit(last_commit_->get_commit().payload, state_);
           scan_log();
         }
       });

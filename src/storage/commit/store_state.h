@@ -13,6 +13,11 @@
 
 namespace kobalt::storage {
 
+struct DroppedWrites {
+  PartitionId partition_id = 0;
+  std::vector<DroppedWrite> writes;
+};
+
 /// All that recovery rebuilds from the disk. In an open store it includes the mutations that are
 /// not durable yet.
 struct StoreState {
@@ -34,6 +39,8 @@ struct StoreState {
   /// How many of them belong to the previous one.
   std::uint64_t published_block_count = 0;
   DiskStatusRecord status;
+  /// See DiskStore::has_dropped_writes.
+  absl::btree_map<ChunkKey, DroppedWrites> dropped_writes;
   /// During a pass of LeakCollector, the blocks that it must not free.
   std::optional<SpaceAllocator> marked_blocks;
   /// If set, changes take effect only in memory.

@@ -124,8 +124,13 @@ enum class ReadMode : std::uint8_t {
 enum class SpacePolicy : std::uint8_t {
   /// A merge that increases the used space fails with kNoSpace on a full disk.
   kKeepReserve,
-  /// It may use part of the reserve. For the merges that a seal depends on.
+  /// It may use part of the reserve.
   kUseReserve,
+  /// It may use a smaller part, which leaves room for the guests' overwrites of unknown blocks.
+  kUseRepairReserve,
+  /// Beyond that part, in format version 2, a data block that overwrites none is stored as unknown,
+  /// which takes no space. For the merges that a read depends on.
+  kUseReserveOrOmitData,
   /// It may use more than any other write. For the monitors' archive, without which no volume can
   /// be deleted to free space.
   kUseWholeReserve,

@@ -70,7 +70,18 @@ std::optional<LogBlock> correct_log_block(std::span<std::byte> block, std::uint6
     return std::nullopt;
   }
   const auto decode_block = [&] { return decode_log_block(block, format_id, offset); };
-  return correct_flipped_bit(block, decode_block) ? decode_block() : std::nullopt;
+  if (!correct_flipped_bit(block, decode_block) && header.payload_bytes <= kLogPayloadBytes) {
+    std::ranges::fill(block.subspan(sizeof(header) + header.payload_bytes), std::byte{0});
+  }
+  return decode_block();
+}
+
+bool is_log_sector_damaged(ByteSpan block, std::uint64_t format_id, LogOffset offset,
+                           CommitId commit_id) {
+  const LogBlockHeader header = read_header(block);
+  return header.format_id == format_id && header.offset == offset &&
+         header.commit_id == commit_id && header.payload_bytes > 0 &&
+         sizeof(header) + header.payload_bytes <= kSectorBytes;
 }
 
 }  // namespace kobalt::storage

@@ -51,9 +51,14 @@ struct LogBlock {
 [[nodiscard]] std::optional<LogBlock> decode_log_block(ByteSpan block, std::uint64_t format_id,
                                                        LogOffset offset);
 
-/// Like decode_log_block, for a `block` that is intact once one bit is inverted, which this does.
-/// The commit hash must confirm the result.
+/// Like decode_log_block, for a `block` that is intact once its padding is zeroed or one
+/// bit is inverted, which this does. The commit hash must confirm the result.
 [[nodiscard]] std::optional<LogBlock> correct_log_block(std::span<std::byte> block,
                                                         std::uint64_t format_id, LogOffset offset);
+
+/// Returns whether `block`, which correct_log_block has refused, belongs to `commit_id` and has all
+/// its records in its first sector. A sector is atomic, so such a block is damaged and not torn.
+[[nodiscard]] bool is_log_sector_damaged(ByteSpan block, std::uint64_t format_id, LogOffset offset,
+                                         CommitId commit_id);
 
 }  // namespace kobalt::storage

@@ -19,6 +19,7 @@ enum class RecordType : std::uint8_t {
   kPagedLayers = 8,
   kCheckpointPiece = 9,
   kDiskStatus = 10,
+  kDroppedWrites = 11,
 };
 
 constexpr unsigned kMigratedFlag = 1;
@@ -105,6 +106,8 @@ class RecordReader {
         return read_checkpoint_piece_record();
       case RecordType::kDiskStatus:
         return read_disk_status_record();
+      case RecordType::kDroppedWrites:
+        return read_dropped_writes_record();
     }
     reader_.set_failed();
     return {};
@@ -219,6 +222,16 @@ class RecordReader {
             (flags & kLeakedBlocksFlag) != 0};
   }
 
+  DroppedWritesRecord read_dropped_writes_record() {
+    const DroppedWritesRecord record{read_key(), read_value<PartitionId>(),
+                                     read_array(dropped_writes_)};
+    for (const DroppedWrite& write : record.writes) {
+      reader_.require_valid(write.first_block < write.end_block &&
+                            write.end_block <= kBlocksPerChunk);
+    }
+    return record;
+  }
+
   PagedLayersRecord read_paged_layers_record() {
     PagedLayersRecord record{read_value<std::uint8_t>(),
                              read_key(),
@@ -247,6 +260,7 @@ class RecordReader {
   std::vector<std::uint64_t> words_;
   std::vector<BlockReference> references_;
   std::vector<LayerPageReference> layer_pages_;
+  std::vector<DroppedWrite> dropped_writes_;
 };
 
 std::uint8_t encode_flag(bool flag) { return flag ? 1 : 0; }
@@ -352,6 +366,12 @@ void encode_record(const DiskStatusRecord& record, LogPayload& payload) {
                     static_cast<std::uint8_t>((record.is_migrated ? kMigratedFlag : 0) |
                                               (record.has_leaked_blocks ? kLeakedBlocksFlag : 0)),
                     record.last_migrated_key.volume_id, record.last_migrated_key.chunk_index);
+}
+
+void encode_record(const DroppedWritesRecord& record, LogPayload& payload) {
+  RecordWriter writer(payload, RecordType::kDroppedWrites);
+  writer.write_values(record.key.volume_id, record.key.chunk_index, record.partition_id);
+  writer.write_array(record.writes);
 }
 
 bool decode_records(ByteSpan payload, const Geometry& geometry,

@@ -83,9 +83,28 @@ struct DiskStatusRecord {
   friend bool operator==(const DiskStatusRecord&, const DiskStatusRecord&) = default;
 };
 
-using LogRecord =
-    std::variant<ChunkRecord, ChunkDeletionRecord, FreeSpaceRecord, BitmapRecord, OwnerRecord,
-                 CheckpointProgress, PagedLayersRecord, CheckpointPieceRecord, DiskStatusRecord>;
+/// Blocks that a dropped commit changed. A seal counts as a write of the whole chunk.
+struct DroppedWrite {
+  std::uint64_t sequence = 0;
+  Generation generation = 0;
+  LayerId layer_id = 0;
+  std::uint32_t first_block = 0;
+  std::uint32_t end_block = 0;
+
+  [[nodiscard]] Version get_version() const { return {generation, sequence}; }
+  friend bool operator==(const DroppedWrite&, const DroppedWrite&) = default;
+};
+
+/// Replaces the unresolved dropped writes of a chunk.
+struct DroppedWritesRecord {
+  ChunkKey key;
+  PartitionId partition_id = 0;
+  std::span<const DroppedWrite> writes;
+};
+
+using LogRecord = std::variant<ChunkRecord, ChunkDeletionRecord, FreeSpaceRecord, BitmapRecord,
+                               OwnerRecord, CheckpointProgress, PagedLayersRecord,
+                               CheckpointPieceRecord, DiskStatusRecord, DroppedWritesRecord>;
 using LogPayload = std::vector<std::byte>;
 
 void encode_record(const ChunkRecord& record, LogPayload& payload);
@@ -97,6 +116,7 @@ void encode_record(const CheckpointProgress& record, LogPayload& payload);
 void encode_record(const PagedLayersRecord& record, LogPayload& payload);
 void encode_record(const CheckpointPieceRecord& record, LogPayload& payload);
 void encode_record(const DiskStatusRecord& record, LogPayload& payload);
+void encode_record(const DroppedWritesRecord& record, LogPayload& payload);
 
 /// Calls `visitor` with each record, which is valid only during the call. Returns false at the
 /// first record that is malformed or references a block outside the data area.

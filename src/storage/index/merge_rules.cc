@@ -10,7 +10,7 @@ namespace kobalt::storage {
 namespace {
 
 /// The address of a data block is its index in the fragment's data.
-IndexEntry make_entry(const ChunkFragment& fragment, const FragmentBlock& block) {
+IndexEntry make_entry(const ChunkFragment& fragment, const FragmentBlock& block, bool omits_data) {
   IndexEntry entry;
   if (block.extent == nullptr) {
     return entry;
@@ -19,7 +19,7 @@ IndexEntry make_entry(const ChunkFragment& fragment, const FragmentBlock& block)
   entry.sequence = block.extent->version.sequence;
   entry.kind =
       block.extent->content == BlockContent::kZero ? EntryKind::kZero : EntryKind::kUnknown;
-  if (block.extent->content == BlockContent::kData) {
+  if (block.extent->content == BlockContent::kData && !omits_data) {
     entry.kind = EntryKind::kData;
     entry.checksum = fragment.checksums[block.data_index];
     entry.address = block.data_index;
@@ -132,7 +132,8 @@ Result<void> plan_merge(ChunkView& view, const ChunkFragment& fragment, BlockRan
   for (std::uint32_t block = range.first_block; block < range.get_end_block(); ++block) {
     const IndexEntry& stored = stored_blocks.find_block(block);
     const FragmentBlock incoming_block = incoming_blocks.read_block(block);
-    const IndexEntry incoming = make_entry(fragment, incoming_block);
+    const IndexEntry incoming = make_entry(
+        fragment, incoming_block, options.omits_new_data && stored.kind != EntryKind::kData);
     if (!slots[block / kBlocksPerSlot] ||
         !is_replacement(view, {stored, stored_seal}, {incoming, options.adopted_seal})) {
       has_block |= stored.kind != EntryKind::kAbsent || stored.is_unresolved != 0;

@@ -26,6 +26,8 @@ struct MergeOptions {
   SlotMask restored_slots;
   /// kCachedOnly requires that no stored version is higher than the fragment's.
   PageAccess page_access = PageAccess::kLoad;
+  /// If set, a data block is stored as unknown unless it replaces a data block.
+  bool omits_new_data = false;
 };
 
 /// Rule R1 for the blocks of `range`. Fails with kConflict if the fragment omits data that is

@@ -4,6 +4,7 @@
 
 #include "base/concurrent.h"
 #include "base/mutation.h"
+#include "storage/commit/dropped_writes.h"
 #include "storage/common/memory_prefetch.h"
 #include "storage/operations/block_placement.h"
 #include "storage/operations/chunk_inspector.h"
@@ -178,6 +179,26 @@ void ChunkWriter::invalidate_block(const ChunkKey& key, LayerId layer_id, std::u
   submit_mutation({key, {estimate_log_bytes(1)}}, 0, range, apply, std::move(callback));
 }
 
+void ChunkWriter::resolve_dropped_writes(const ChunkKey& key, bool is_unconditional,
+                                         Callback<void> callback) {
+  const auto apply = [=, this](ChunkView& view, ChunkAttributes& /*attributes*/) -> Result<void> {
+    if (view.is_damaged()) {
+      return make_damage_error(*view.get_chunk());
+    }
+    const auto dropped = context_.state.dropped_writes.find(key);
+    const auto is_stored = [&](const DroppedWrite& write) { return contains_write(view, write); };
+    if (dropped != context_.state.dropped_writes.end() &&
+        (is_unconditional || std::ranges::all_of(dropped->second.writes, is_stored)) &&
+        view.is_complete()) {
+      context_.state.dropped_writes.erase(dropped);
+      context_.pipeline.append_record(DroppedWritesRecord{key});
+      context_.pipeline.mark_moved(key, kWholeChunk);
+    }
+    return {};
+  };
+  submit_mutation({key, {estimate_log_bytes(0)}}, 0, kWholeChunk, apply, std::move(callback));
+}
+
 Result<void> ChunkWriter::apply_merge(ChunkView& view, ChunkAttributes& attributes,
                                       const Merge& merge) {
   const ChunkFragment& fragment = merge.fragment;
@@ -195,6 +216,13 @@ Result<void> ChunkWriter::apply_merge(ChunkView& view, ChunkAttributes& attribut
           change_.replaced_data_blocks + count_blocks_replaced_by_fold(view, change_) &&
       view.is_complete()) {
     result = check_space(view, {&change_, 1}, SpacePolicy::kUseReserve, SpacePurpose::kDiscard);
+  }
+  if (view.is_complete() && should_omit_data(get_error_code(result), merge.space_policy)) {
+    result = plan_merge(view, fragment, range, {.omits_new_data = true}, change_);
+    if (!result || !view.is_complete() || change_.entries.empty()) {
+      return result;
+    }
+    result = check_space(view, {&change_, 1}, SpacePolicy::kUseReserve, SpacePurpose::kSeal);
   }
   return result.map([&] {
     store_change(view, attributes, change_, fragment.data, merge.write_range);
@@ -218,7 +246,12 @@ Result<void> ChunkWriter::apply_adoption(ChunkView& view, ChunkAttributes& attri
   const bool is_newer = seal > attributes.seal;
   const Version adopted_seal =
       is_newer && !is_mutated("r6_adopt_seal_without_content") ? seal : Version{};
-  return plan_chunk_change(view, layers, {adopted_seal}, space_policy).map([&](ChunkChange change) {
+  Result<ChunkChange> plan = plan_chunk_change(view, layers, {adopted_seal}, space_policy);
+  if (should_omit_data(get_error_code(plan), space_policy)) {
+    plan = plan_chunk_change(view, layers, {.adopted_seal = adopted_seal, .omits_new_data = true},
+                             SpacePolicy::kUseReserve);
+  }
+  return plan.map([&](ChunkChange& change) {
     if (view.is_complete() && (is_newer || !change.layers.empty())) {
       set_seal(attributes, std::max(seal, attributes.seal));
       store_chunk_change(view, attributes, change);
@@ -291,6 +324,13 @@ Result<ChunkWriter::ChunkChange> ChunkWriter::plan_chunk_change(
   });
 }
 
+bool ChunkWriter::should_omit_data(std::optional<ErrorCode> error_code,
+                                   SpacePolicy space_policy) const {
+  // After a restart, format version 1 would not list the unknown blocks for repair.
+  return error_code == ErrorCode::kNoSpace && space_policy == SpacePolicy::kUseReserveOrOmitData &&
+         !context_.state.is_version_1();
+}
+
 Result<void> ChunkWriter::check_space(ChunkView& view, std::span<const LayerChange> changes,
                                       SpacePolicy space_policy, SpacePurpose purpose) const {
   const CapacityPolicy& policy = context_.policy;
@@ -300,6 +340,7 @@ Result<void> ChunkWriter::check_space(ChunkView& view, std::span<const LayerChan
   std::uint64_t freed_blocks = 0;
   std::uint64_t replaced_blocks = 0;
   std::uint64_t entries_without_page = 0;
+  bool changes_versions = false;
   bool extends_table = view.get_chunk() == nullptr;
   for (const LayerChange& change : changes) {
     const Layer* layer = view.find_layer(change.layer_id);
@@ -309,13 +350,18 @@ Result<void> ChunkWriter::check_space(ChunkView& view, std::span<const LayerChan
     entries_without_page +=
         is_overlay_unflushable ? count_entries_without_page(layer, change.entries) : 0;
     extends_table |= layer == nullptr;
+    changes_versions |= change.digest_difference != 0;
   }
   if (space_policy == SpacePolicy::kUseWholeReserve) {
     purpose = SpacePurpose::kArchive;
-  } else if (space_policy == SpacePolicy::kUseReserve ||
-             (added_blocks > 0 && added_blocks <= replaced_blocks)) {
-    // An unknown block may have no space of its own, but replacing it is an overwrite.
+  } else if (space_policy == SpacePolicy::kUseRepairReserve ||
+             space_policy == SpacePolicy::kUseReserveOrOmitData) {
+    purpose = SpacePurpose::kRepair;
+  } else if (space_policy != SpacePolicy::kKeepReserve) {
     purpose = SpacePurpose::kSeal;
+  } else if (added_blocks > 0 && added_blocks <= replaced_blocks) {
+    // An unknown block may have no space of its own, but replacing it is an overwrite.
+    purpose = changes_versions ? SpacePurpose::kSeal : SpacePurpose::kRepair;
   } else if (added_blocks > 0) {
     purpose = SpacePurpose::kData;
   }
@@ -329,7 +375,7 @@ Result<void> ChunkWriter::check_space(ChunkView& view, std::span<const LayerChan
                       added_blocks, usage.used_bytes, usage.capacity_bytes);
   }
   if ((extends_table && !policy.can_extend_table(purpose)) ||
-      entries_without_page > replaced_blocks ||
+      (entries_without_page > replaced_blocks && purpose != SpacePurpose::kArchive) ||
       (is_overlay_unflushable && policy.is_overlay_exhausted())) {
     return make_table_full_error();
   }

@@ -25,6 +25,7 @@ class ChunkWriter {
                      std::vector<ChunkFragment> layers, Callback<void> callback);
   void invalidate_block(const ChunkKey& key, LayerId layer_id, std::uint32_t block_index,
                         Version version, Callback<void> callback);
+  void resolve_dropped_writes(const ChunkKey& key, bool is_unconditional, Callback<void> callback);
 
  private:
   struct Merge {
@@ -65,6 +66,9 @@ class ChunkWriter {
   /// Plans to merge `layers`, and an empty fragment into each other layer, and checks the space.
   Result<ChunkChange> plan_chunk_change(ChunkView& view, std::span<const ChunkFragment> layers,
                                         const MergeOptions& options, SpacePolicy space_policy);
+  /// Returns whether a mutation that failed with `error_code` is planned again without new data.
+  [[nodiscard]] bool should_omit_data(std::optional<ErrorCode> error_code,
+                                      SpacePolicy space_policy) const;
   /// `purpose` applies if the changes add no data.
   [[nodiscard]] Result<void> check_space(ChunkView& view, std::span<const LayerChange> changes,
                                          SpacePolicy space_policy, SpacePurpose purpose) const;
