@@ -164,10 +164,16 @@ void ApiServer::dispatch_request(PendingRequest pending, const Result<proto::Tok
       pending.callback(make_error_response(session.error(), HttpStatus::service_unavailable));
       return;
     }
-    const auto parsed = parser_.parse_request(pending.request);
-    pending.callback(parsed ? run_operation(parsed->operation_id,
-                                            {**session, record, pending.request, parsed->arguments})
-                            : parsed.error());
+    HttpResponse response;
+    try {
+      const auto parsed = parser_.parse_request(pending.request);
+      response = parsed ? run_operation(parsed->operation_id,
+                                        {**session, record, pending.request, parsed->arguments})
+                        : parsed.error();
+    } catch (const std::exception& error) {
+      response = make_exception_response(error);
+    }
+    pending.callback(std::move(response));
   });
 }
 

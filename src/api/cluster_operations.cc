@@ -1,11 +1,10 @@
 #include "api/cluster_operations.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-#include <fmt/format.h>
 
 #include <span>
 
+#include "admin/audit_log.h"
 #include "admin/disks.h"
 #include "admin/gateways.h"
 #include "admin/health.h"
@@ -79,39 +78,30 @@ Result<HttpResponse> handle_gateway_list(const ApiCall& call) {
   });
 }
 
-/// The cursor is `end_entry_id` and the `volume_ids`, separated by colons.
-Result<void> apply_log_cursor(const std::string& cursor, proto::ReadAuditLogRequest& request) {
-  for (const auto part : absl::StrSplit(cursor, ':', absl::SkipEmpty())) {
-    std::uint64_t id = 0;
-    if (!absl::SimpleAtoi(part, &id)) {
-      return make_error(ErrorCode::kInvalidArgument, R"("cursor" must come from a Link header)");
-    }
-    request.end_entry_id() == 0 ? request.set_end_entry_id(id) : request.add_volume_ids(id);
+/// Returns up to `limit` entries that precede `end_entry_id`, which is the cursor.
+Result<HttpResponse> read_log_page(const ApiCall& call, proto::ReadAuditLogRequest request,
+                                   std::uint64_t end_entry_id) {
+  // The later entries determine which volumes a name selects, so those are read again.
+  if (request.name().empty()) {
+    request.set_end_entry_id(end_entry_id);
   }
-  return {};
-}
-
-Result<HttpResponse> read_log_page(const ApiCall& call, proto::ReadAuditLogRequest request) {
   const std::uint64_t limit = call.get_integer("limit");
   std::vector<proto::AuditEntry> entries;
-  for (bool has_more = true; has_more && entries.size() <= limit;) {
-    const Result<proto::AuditLogPage> page = call.session.call_monitor(kReadAuditLog, request);
-    if (!page) {
-      return forward_error(page);
+  const auto add_entry = [&](const proto::AuditEntry& entry) {
+    if (end_entry_id == 0 || entry.entry_id() < end_entry_id) {
+      entries.push_back(entry);
     }
-    entries.insert(entries.end(), page->entries().begin(), page->entries().end());
-    request.set_end_entry_id(page->next_end_entry_id());
-    *request.mutable_volume_ids() = page->volume_ids();
-    has_more = page->next_end_entry_id() != 0;
-  }
-  HttpResponse response =
-      make_array_response(std::span(entries).first(std::min(limit, entries.size())));
-  if (entries.size() > limit) {
-    const std::string cursor =
-        fmt::format("{}:{}", entries[limit - 1].entry_id(), fmt::join(request.volume_ids(), ":"));
-    response.headers.emplace_back("Link", format_next_link(call.request.target, cursor));
-  }
-  return response;
+    return entries.size() <= limit;
+  };
+  return visit_audit_log(call.session, request, add_entry).map([&] {
+    HttpResponse response =
+        make_array_response(std::span(entries).first(std::min(limit, entries.size())));
+    if (entries.size() > limit) {
+      const std::string cursor = std::to_string(entries[limit - 1].entry_id());
+      response.headers.emplace_back("Link", format_next_link(call.request.target, cursor));
+    }
+    return response;
+  });
 }
 
 Result<HttpResponse> handle_log(const ApiCall& call) {
@@ -120,9 +110,12 @@ Result<HttpResponse> handle_log(const ApiCall& call) {
   if (const std::chrono::seconds max_age(call.get_integer("since_seconds")); max_age.count() > 0) {
     request.set_max_age_milliseconds(max_age / std::chrono::milliseconds(1));
   }
-  return apply_log_cursor(call.get_string("cursor"), request).and_then([&] {
-    return read_log_page(call, request);
-  });
+  std::uint64_t end_entry_id = 0;
+  if (const std::string cursor = call.get_string("cursor");
+      !cursor.empty() && !absl::SimpleAtoi(cursor, &end_entry_id)) {
+    return make_error(ErrorCode::kInvalidArgument, R"("cursor" must come from a Link header)");
+  }
+  return read_log_page(call, request, end_entry_id);
 }
 
 }  // namespace

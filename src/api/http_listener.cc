@@ -174,8 +174,13 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
     response_.result(response.status);
     response_.set(http::field::content_type, "application/json");
     response_.set(http::field::cache_control, "no-store");
-    for (const auto& [name, value] : response.headers) {
-      response_.set(name, value);
+    try {
+      for (const auto& [name, value] : response.headers) {
+        response_.set(name, value);
+      }
+    } catch (const std::length_error& error) {
+      send_response(make_exception_response(error));
+      return;
     }
     response_.keep_alive(is_persistent_);
     response_.content_length(response.body.size());

@@ -1,5 +1,7 @@
 #include "api/responses.h"
 
+#include <spdlog/spdlog.h>
+
 #include "admin/error_json.h"
 
 namespace kobalt {
@@ -48,6 +50,11 @@ HttpResponse make_error_response(const Error& error, std::optional<HttpStatus> s
     response.headers.emplace_back("Retry-After", "1");
   }
   return response;
+}
+
+HttpResponse make_exception_response(const std::exception& error) {
+  spdlog::error("an API request failed with an exception: {}", error.what());
+  return make_error_response({ErrorCode::kIoError, error.what()});
 }
 
 }  // namespace kobalt

@@ -16,4 +16,7 @@ HttpResponse make_json_response(const nlohmann::ordered_json& body,
 /// The body is the command line's. Without `status`, the error's code determines it.
 HttpResponse make_error_response(const Error& error, std::optional<HttpStatus> status = {});
 
+/// Logs `error`, which must fail only its request, and not the monitor.
+HttpResponse make_exception_response(const std::exception& error);
+
 }  // namespace kobalt

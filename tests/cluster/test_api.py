@@ -223,3 +223,21 @@ def test_connections_without_a_token_displace_no_other(start_cluster):
             connection.connect()
         assert idle[0].sock.recv(1) == b""
         assert fetch_status(authorized) == fetch_status(idle[-1]) == 200
+
+
+def test_log_cursor_does_not_grow_with_the_reuses_of_a_name(start_cluster):
+    cluster = start_cluster(servers=3)
+    api = ApiClient(cluster)
+    path = "/v1/log?volume=temporary"
+    link_sizes = []
+    for reuse_count in (2, 40):
+        for _ in range(reuse_count):
+            api.run_request("POST", "/v1/volumes", name="new", size_bytes=MIB)
+            api.run_request("POST", "/v1/volumes/new/rename", new_name="temporary")
+            api.run_request("DELETE", "/v1/volumes/temporary")
+        link_sizes.append(len(api.send_request("GET", f"{path}&limit=1").headers["Link"]))
+    # Only the entry's id may have more digits.
+    assert link_sizes[1] <= link_sizes[0] + 3
+    entries = [entry for page in api.list_pages(f"{path}&limit=7") for entry in page]
+    assert len(entries) == 3 * 42
+    assert entries[::-1] == cluster.query_json("log", "--volume", "temporary", "--limit", 1000)
