@@ -5,4 +5,8 @@
 **Fix.** A bad page loses only its slots of one chunk, which are [restored from the other members](../docs/replication.md#lost-slots).
 
 **Tests.** `LostPageTest`, `test_lost_index_pages_are_restored_without_erasing_a_disk`, and the simulator's `lose_index_pages_of_last_holder` and
-`lose_index_pages_on_two_servers`. They stand for the audit's two scripts, which find no page in format 2.
+`lose_index_pages_on_two_servers`.
+
+**The audit's two scripts** recognize a page by two zero bytes, which hold part of a hash in format 2. With that comparison left out, both
+pass. With one damaged page and the other copy dead, 63 of 64 chunks are read and no disk is formatted. With a damaged page on each of two
+servers, all 128 are read, and health is `ok`.

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "base/shell_word.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -66,7 +67,14 @@ Result<void> VolumeAccess::use_attachment(const proto::AttachVolumeRequest& requ
                                     });
                                   });
   const Result<void> detached = detach_last_volume(attached->info.volume_id());
-  return result ? detached : result;
+  if (detached || !is_transient_error(detached.error())) {
+    return result ? detached : result;
+  }
+  return make_error((result ? detached : result).error().code,
+                    "{}cannot detach: {}; when that is fixed, run `kobalt volume detach {} --force "
+                    "--gateway {}`",
+                    result ? "" : result.error().message + "; ", detached.error().message,
+                    attached->info.name(), quote_shell_word(holder_name_));
 }
 
 Result<void> VolumeAccess::detach_last_volume(VolumeId volume_id) {

@@ -127,6 +127,9 @@ class Importer {
           if (!info.writer().empty() && info.writer() != access_.get_holder_name()) {
             return make_error(ErrorCode::kInUse, "{} has used the volume", info.writer());
           }
+          if (!info.holder().empty()) {
+            return make_error(ErrorCode::kInUse, "the volume is attached to {}", info.holder());
+          }
           return session_.call_monitor(kDeleteVolume, request).map(kIgnoreReply);
         });
   }

@@ -4,6 +4,7 @@ import json
 import lzma
 import os
 import random
+import re
 import signal
 import subprocess
 
@@ -144,6 +145,22 @@ def test_hangup_ends_a_waiting_export_whose_log_is_lost(start_cluster, tmp_path,
         assert process.wait(TIMEOUT_SECONDS) == 1
     assert list_holders(cluster) == {"disk": None}
     assert list(tmp_path.glob("disk.raw*")) == []
+
+
+def test_interrupted_import_without_a_commit_quorum_names_its_cleanup(cluster):
+    with start_transfer(cluster, "import", "-", "disk", stdin=subprocess.PIPE) as process:
+        process.stdin.write(random.randbytes(IMAGE_BYTES))
+        process.stdin.flush()
+        wait_until_attached(cluster, "disk")
+        cluster.kill_processes("server-1", "server-2")
+        cluster.wait_for_problem("no commit quorum")
+        process.terminate()
+        message = wait_for_failure(process)
+    assert "volume 'disk' is incomplete, delete it" in message
+    cluster.start_processes("server-1", "server-2")
+    cluster.wait_until_healthy()
+    run_pipeline(cluster, re.search("`(kobalt volume detach .*)`", message)[1])
+    cluster.run_kobalt("volume", "delete", "disk")
 
 
 def test_archives_and_backup_streams_are_refused_by_name(cluster, tmp_path):
