@@ -97,9 +97,10 @@ TEST_F(VolumeTest, ContinuedAllocationQueryAsksTheServersForOneExtent) {
     });
   };
   EXPECT_EQ(get_allocation(0).size(), 3);
+  EXPECT_EQ(count_requests(kReadVersions), 2);
   EXPECT_THAT(get_allocation(kBlockBytes + kSectorBytes),
               ElementsAre(FieldsAre(kBlockBytes - kSectorBytes, true, true)));
-  EXPECT_THAT(count_requests(kReadVersions), testing::AnyOf(3, 4));
+  EXPECT_EQ(count_requests(kReadVersions), 4);
   ASSERT_TRUE(write_pattern(2 * kBlockBytes, kBlockBytes, 'a'));
   EXPECT_THAT(get_allocation(2 * kBlockBytes).front(), FieldsAre(kBlockBytes, true, true));
 }

@@ -2,7 +2,11 @@
 
 import contextlib
 import http.client
+import re
 import subprocess
+from pathlib import Path
+
+from dev_cluster import KIB
 
 
 def fetch_document(cluster, name, path, headers=None):
@@ -31,3 +35,7 @@ def fail_over(cluster):
         yield cluster.list_processes()[name]["address"]
     finally:
         cluster.start_processes(name)
+
+
+def read_memory_bytes(pid, field):
+    return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * KIB

@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, wait_until
 from disk_faults import flip_bits
 from verified_load import OLD_BLOCK, connect_nbd, read_range, write_range
 
@@ -46,6 +46,14 @@ def test_move_waits_for_the_absent_server_with_the_only_good_copy(start_cluster,
 
 
 def test_lost_block_does_not_stop_the_rebuilds_of_its_partition(start_cluster):
+    def wait_until_rebuilt():
+        # The partition is not healthy while it has the lost block, so the status cannot tell.
+        paths = [cluster.get_disk_paths(name)[0] for name in cluster.locate_replicas(0)]
+        wait_until(
+            lambda: all(OLD_BLOCK in path.read_bytes() for path in paths),
+            "three replicas store the intact block",
+        )
+
     cluster = start_cluster(**OPTIONS)
     handle = connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES))
     lost_block = random.randbytes(BLOCK_BYTES)
@@ -57,8 +65,14 @@ def test_lost_block_does_not_stop_the_rebuilds_of_its_partition(start_cluster):
     cluster.kill_processes(dead_name)
     cluster.run_kobalt("server", "remove", dead_name.removeprefix("server-"))
     cluster.wait_until_replaced(dead_name)
+    wait_until_rebuilt()
     for name in drained_names:
         cluster.run_kobalt("server", "drain", name.removeprefix("server-"))
         cluster.wait_until_replaced(name)
+        wait_until_rebuilt()
     assert read_range(handle, BLOCK_BYTES, BLOCK_BYTES) == OLD_BLOCK
     cluster.wait_for_problem("no good copy")
+
+    write_range(handle, 0, lost_block)
+    cluster.check_replicas_identical()
+    assert cluster.query_json("status")["partitions"]["healthy"] == 1

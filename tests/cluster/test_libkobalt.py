@@ -8,7 +8,7 @@ import re
 import subprocess
 
 import pytest
-from dev_cluster import BIN_DIRECTORY, MIB, run_command, wait_until
+from dev_cluster import BIN_DIRECTORY, MIB, TIMEOUT_SECONDS, run_command, wait_until
 from transfer_support import check_contents, wait_for_failure, write_volume
 
 LIBRARY_PATH = BIN_DIRECTORY.parent / "lib/libkobalt.so"
@@ -55,6 +55,18 @@ def test_library_works_in_an_exit_handler(cluster):
 
 def test_application_that_polls_once_a_second_attaches(cluster):
     run_command("env", f"KOBALT_CONFIG={cluster.config_path}", APPLICATION_PATH, "poll")
+
+
+def test_detach_waits_for_an_earlier_drain(cluster):
+    command = ("env", f"KOBALT_CONFIG={cluster.config_path}", APPLICATION_PATH, "drain")
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline() == b"attached\n"
+            cluster.pause_processes(cluster.locate_replicas(0)[0])
+            process.communicate(b"\n", TIMEOUT_SECONDS)
+        finally:
+            process.kill()
+    assert process.returncode == 0
 
 
 @pytest.mark.parametrize("scenario", ["writes", "reads"])

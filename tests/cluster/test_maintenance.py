@@ -1,5 +1,7 @@
 """Planned restarts."""
 
+import time
+
 from dev_cluster import MIB, wait_until
 
 VOLUME_BYTES = 32 * MIB
@@ -27,3 +29,15 @@ def test_racks_restart_under_load_without_a_rebuild(start_cluster, start_load):
         cluster.wait_until_healthy()
     assert cluster.query_json("map", "show")["partitions"] == partitions
     load.finish_and_verify()
+
+
+def test_server_gets_a_rebuild_delay_when_its_maintenance_ends(start_cluster):
+    delay_seconds = 10
+    cluster = start_cluster(servers=4, disks=1, partitions=16, rebuild_delay=f"{delay_seconds}s")
+    cluster.run_kobalt("server", "maintenance", "on", 1)
+    cluster.kill_processes("server-1")
+    time.sleep(delay_seconds + 5)
+    start_time = time.monotonic()
+    cluster.run_kobalt("server", "maintenance", "off", 1)
+    cluster.wait_until_replaced("server-1")
+    assert time.monotonic() - start_time > delay_seconds - 1

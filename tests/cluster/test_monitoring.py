@@ -1,22 +1,25 @@
 """Prometheus metrics, alert rules and `kobalt top`."""
 
+import errno
 import http
 import json
 import os
 import pty
 import re
+import time
 
 import nbd
 from dev_cluster import (
     BLOCK_BYTES,
     MIB,
     REPOSITORY_DIRECTORY,
+    STALL_SECONDS,
     TIMEOUT_SECONDS,
     run_command,
     wait_until,
 )
 from monitoring_support import fetch_document, scrape_metrics
-from verified_load import NEW_BLOCK, connect_nbd, is_completed, start_write
+from verified_load import NEW_BLOCK, connect_nbd, get_errno, is_completed, start_write, write_range
 
 RULES_DIRECTORY = REPOSITORY_DIRECTORY / "packaging/prometheus"
 
@@ -115,6 +118,20 @@ def test_dead_etcd_member_monitor_and_gateway_are_named(start_cluster):
     cluster.start_processes()
     wait_until(lambda: not list_causes(), "the problems leave the status")
     cluster.run_kobalt("server", "ok-to-stop", "1")
+
+
+def test_errors_of_a_fenced_guest_are_counted(start_cluster):
+    cluster = start_cluster(servers=3, gateways=2)
+    handle = connect_nbd(cluster.create_and_attach_volume(MIB))
+    write_range(handle, 0, NEW_BLOCK)
+    cluster.attach_volume("disk", "--gateway", "gateway-2", "--force")
+    # By then the gateway has learned of the fence, and passes no request to the volume.
+    time.sleep(STALL_SECONDS)
+    assert get_errno(write_range, handle, 0, NEW_BLOCK) == errno.EIO
+    wait_until(
+        lambda: scrape_metrics(cluster, "gateway-1")["kobalt_client_errors_total"] == 1,
+        "kobalt_client_errors_total=1",
+    )
 
 
 def test_foreign_host_header_is_refused(start_cluster):

@@ -3,13 +3,13 @@
 import collections
 import contextlib
 import os
-import re
 import resource
 import struct
 from pathlib import Path
 
 from crc32c import crc32c
-from dev_cluster import BLOCK_BYTES, GIB, KIB, MIB
+from dev_cluster import BLOCK_BYTES, GIB, MIB
+from monitoring_support import read_memory_bytes
 from verified_load import NEW_BLOCK, connect_nbd, read_range, write_range
 from wire_client import (
     CONTENT_DATA,
@@ -26,10 +26,6 @@ WRITE_BLOCK_COUNT = 2 * MIB // BLOCK_BYTES
 REQUEST_HEADER = struct.Struct("<QQ4xIH6x")
 OVERLOADED = 8
 DEFAULT_BUDGET_BYTES = 256 * MIB
-
-
-def read_memory_bytes(pid, field):
-    return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * KIB
 
 
 def encode_large_write(header, sequence, data, checksums):

@@ -1,6 +1,7 @@
 """Writes that are sent to a server directly, as a client with an old map or generation would."""
 
 from dev_cluster import BLOCK_BYTES, MIB
+from monitoring_support import read_memory_bytes
 from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, read_range, write_range
 from wire_client import SUCCESS, call_as_role, encode_request, send_write
 
@@ -45,10 +46,13 @@ def test_write_with_an_older_epoch_or_generation_is_refused_and_changes_nothing(
 
 def test_oversized_request_of_a_client_is_not_parsed(start_cluster):
     cluster = start_cluster(servers=3)
+    monitor = cluster.list_processes()["monitor-1"]
     empty_attachment = b"\x0a\x00"
-    frame = encode_request(METHOD_RENEW_LEASES, empty_attachment * (2 * MIB + 1))
-    leader = cluster.get_status()["leader"]
-    assert call_as_role(cluster, leader, "client", frame) == INVALID_ARGUMENT
+    # The first request exceeds the limit of 4 MiB by one attachment.
+    for attachment_count in (2 * MIB + 1, 4 * MIB):
+        frame = encode_request(METHOD_RENEW_LEASES, empty_attachment * attachment_count)
+        assert call_as_role(cluster, monitor["address"], "client", frame) == INVALID_ARGUMENT
+    assert read_memory_bytes(monitor["pid"], "VmHWM") < 256 * MIB
 
 
 def test_scrub_counts_the_replicas_that_missed_a_write(start_cluster):

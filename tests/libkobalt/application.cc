@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
 #include <cstdlib>
 #include <fstream>
 #include <map>
@@ -149,14 +150,26 @@ void attach_between_pauses() {
   kobalt_destroy_client(client);
 }
 
+/// The test pauses a server before it writes to standard input.
+void detach_during_drain() {
+  Application application;
+  KOBALT_CHECK(std::puts("attached") >= 0 && std::fflush(stdout) == 0 && std::getchar() != EOF);
+  application.write_block('a');
+  KOBALT_CHECK(kobalt_submit_drain(application.volume, &application) == 0);
+  KOBALT_CHECK(kobalt_submit_detach(application.volume, nullptr) == 0);
+  kobalt_completion completion{};
+  KOBALT_CHECK(kobalt_wait_completions(application.client, &completion, 1, -1) == 1);
+  KOBALT_CHECK(completion.user_data == &application && completion.status == 0);
+  KOBALT_CHECK(application.wait_for_completion() == 0);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
-  const std::map<std::string, void (*)()> scenarios{{"fork", use_client_in_child},
-                                                    {"exit", use_library_in_exit_handler},
-                                                    {"poll", attach_between_pauses},
-                                                    {"writes", exhaust_memory_with_writes},
-                                                    {"reads", exhaust_memory_with_reads}};
+  const std::map<std::string, void (*)()> scenarios{
+      {"fork", use_client_in_child},          {"drain", detach_during_drain},
+      {"exit", use_library_in_exit_handler},  {"poll", attach_between_pauses},
+      {"writes", exhaust_memory_with_writes}, {"reads", exhaust_memory_with_reads}};
   KOBALT_CHECK(argc == 2);
   scenarios.at(argv[1])();
 }
