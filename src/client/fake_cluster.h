@@ -109,7 +109,7 @@ class FakeServer {
   /// Fails writes and merges.
   std::optional<ErrorCode> write_error;
   bool corrupts_transfers = false;
-  bool sends_clock = false;
+  bool sends_clock = true;
 
   absl::btree_map<MethodId, std::size_t> request_counts;
   absl::btree_set<PartitionId> hints;

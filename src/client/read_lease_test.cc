@@ -7,7 +7,11 @@ using namespace std::chrono_literals;
 
 class ReadLeaseTest : public ClientFixture {
  protected:
-  ReadLeaseTest() { scheduler.run_for(100ms); }
+  /// A lease counts by a server's clock only if a reading has preceded its renewal.
+  ReadLeaseTest() {
+    EXPECT_TRUE(write_pattern(kChunkBytes, kBlockBytes, 'z'));
+    scheduler.run_for(100ms);
+  }
 
   /// Reads often enough to cause a check, and waits for it.
   void warm_chunk() {
@@ -58,9 +62,6 @@ TEST_F(ReadLeaseTest, UsesOneReplicaOnlyWhileTheLeaseIsValid) {
 }
 
 TEST_F(ReadLeaseTest, LeaseEndsByTheServersClockIfTheClientsHasStopped) {
-  for (const auto& [server_id, server] : servers) {
-    server->sends_clock = true;
-  }
   ASSERT_TRUE(write_pattern(0, kBlockBytes, 'a'));
   scheduler.run_for(FakeMonitor::kLeaseDuration / 2);
   warm_chunk();
@@ -73,6 +74,17 @@ TEST_F(ReadLeaseTest, LeaseEndsByTheServersClockIfTheClientsHasStopped) {
   ASSERT_TRUE(write_pattern(0, kBlockBytes, 'b'));
   scheduler.run_for(FakeMonitor::kLeaseDuration / 2);
   EXPECT_EQ(count_read_requests("b"), 1);
+}
+
+TEST_F(ReadLeaseTest, ReplyWithoutAClockNeedsAQuorum) {
+  warm_chunk();
+  EXPECT_EQ(count_read_requests("."), 1);
+  for (const auto& [server_id, server] : servers) {
+    server->sends_clock = false;
+  }
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_EQ(count_read_requests("."), 2);
+  }
 }
 
 TEST_F(ReadLeaseTest, ChecksChunkThatAlwaysHasWritesInFlight) {

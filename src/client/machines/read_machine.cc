@@ -81,7 +81,7 @@ ReadActions ReadMachine::handle_reply(RequestTag tag, ChunkFragment* fragment, T
   }
   late_.reset(tag.member_index);
   if (!chunks_.attachment.has_lease(now) ||
-      (server_clock && !had_lease_at_server(tag.member_index, *server_clock))) {
+      (fragment != nullptr && !had_lease_at_server(tag.member_index, server_clock))) {
     quorum_.set_sufficient_members({});
   }
   result_ = quorum_.resolve_replies(request_.range, request_.content);
@@ -129,7 +129,8 @@ ReadActions ReadMachine::start_attempt(TimePoint now) {
     CurrentReplicas& current = chunks_.current_replicas;
     actions.check_currency = current.record_read(request_.chunk_index, get_replica_set());
     quorum_.set_sufficient_members(
-        current.get_readable_members(request_.chunk_index, request_.range));
+        current.get_readable_members(request_.chunk_index, request_.range) &
+        select_independent_clocks());
   }
   add_requests({}, {}, actions, now);
   actions.deadline = now + std::min(get_hedge_delay(), kMaxPollInterval);
@@ -373,14 +374,29 @@ ReadActions ReadMachine::complete_when_acknowledged(TimePoint now) {
   return {.outcome = Outcome::kSucceeded};
 }
 
-bool ReadMachine::had_lease_at_server(std::size_t member_index, TimePoint server_clock) const {
+MemberMask ReadMachine::select_independent_clocks() const {
+  const ReplicaSet& replica_set = get_replica_set();
+  if (chunks_.attachment.is_read_only()) {
+    return replica_set.get_all_members();
+  }
+  MemberMask reported;
+  MemberMask remote;
+  replica_set.visit_members(replica_set.get_all_members(), [&](std::size_t index, ServerId id) {
+    const ServerClock& clock = chunks_.cluster.get_health(id).get_clock();
+    reported[index] = !clock.is_unreported();
+    remote[index] = !clock.is_local();
+  });
+  // Unless the other machines have a quorum, no later holder writes while this one is paused.
+  return replica_set.has_quorum(remote) ? reported & remote : reported;
+}
+
+bool ReadMachine::had_lease_at_server(std::size_t member_index,
+                                      std::optional<TimePoint> server_clock) const {
   const AttachmentState& attachment = chunks_.attachment;
-  TimePoint reply_time = kNever;
-  get_replica_set().visit_members(
-      MemberMask().set(member_index), [&](std::size_t /*member_index*/, ServerId server_id) {
-        reply_time = chunks_.cluster.get_health(server_id).get_clock().convert_reading(
-            server_clock, attachment.lease_start_time);
-      });
+  ServerHealth& health = chunks_.cluster.get_health(get_replica_set().get_server_id(member_index));
+  const TimePoint reply_time =
+      server_clock ? health.get_clock().convert_reading(*server_clock, attachment.lease_start_time)
+                   : kNever;
   return attachment.is_read_only() || attachment.has_lease(reply_time);
 }
 

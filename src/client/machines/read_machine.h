@@ -86,8 +86,11 @@ class ReadMachine {
                                                       TimePoint now) const;
   void record_latency(TimePoint now);
   ReadActions complete_when_acknowledged(TimePoint now);
+  /// Returns the members whose replies can show that the lease has ended while this clock stopped.
+  [[nodiscard]] MemberMask select_independent_clocks() const;
   /// Whether the lease was valid at `server_clock` of a member, even if this clock has stopped.
-  [[nodiscard]] bool had_lease_at_server(std::size_t member_index, TimePoint server_clock) const;
+  [[nodiscard]] bool had_lease_at_server(std::size_t member_index,
+                                         std::optional<TimePoint> server_clock) const;
   [[nodiscard]] bool is_valid_reply(const ChunkFragment& fragment) const;
   [[nodiscard]] bool has_abandoned_write() const {
     return abandoned_write_count_ != chunks_.reconciled.get_abandoned_write_count();

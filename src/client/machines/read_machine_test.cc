@@ -10,17 +10,23 @@ using namespace std::chrono_literals;
 using Outcome = ReadActions::Outcome;
 
 constexpr BlockRange kRange{0, 1};
+constexpr Duration kServerClockOffset = 5h;
 
 class ReadMachineTest : public MachineFixture {
  protected:
   /// Replies with a discarded block of `version`.
   ReadActions send_reply(ReadMachine& machine, MemberMask member, Version version = {1, 1}) {
     ChunkFragment fragment{.extents = {{kRange, BlockContent::kZero, version}}};
-    return machine.handle_reply({machine.get_attempt(), get_index(member)}, &fragment, now);
+    return machine.handle_reply({machine.get_attempt(), get_index(member)}, &fragment, now,
+                                now + kServerClockOffset);
   }
 
   void make_replicas_current() {
+    attachment.lease_start_time = now;
     attachment.lease_expiry_time = now + 1h;
+    for (std::uint32_t index = 0; index < kReplicaCount; ++index) {
+      get_health(index).get_clock().record_reading(1, now + kServerClockOffset, now);
+    }
     CurrencyCheckMachine check(chunks, kCleanChunk, now);
     now = check.advance_state(now).deadline;
     ASSERT_EQ(check.advance_state(now).request_digests, 0b111);
@@ -47,6 +53,20 @@ TEST_F(ReadMachineTest, OneCurrentReplicaSufficesOnlyUntilTheLeaseExpires) {
   const MemberMask member = late_read.advance_state(now).request_data;
   attachment.lease_expiry_time = now;
   EXPECT_EQ(send_reply(late_read, member).request_versions.count(), 1);
+}
+
+TEST_F(ReadMachineTest, ReplicaOnTheClientsMachineSufficesOnlyIfTheOthersHaveNoQuorum) {
+  make_replicas_current();
+  get_health(0).get_clock().record_reading(2, now, now);
+  make_silent(1);
+  make_silent(2);
+  EXPECT_NE(read.advance_state(now).request_data, 0b001);
+
+  get_health(1).get_clock().record_reading(2, now, now);
+  ReadMachine local_read(chunks, {kCleanChunk, kRange});
+  const ReadActions actions = local_read.advance_state(now);
+  EXPECT_EQ(actions.request_data, 0b001);
+  EXPECT_EQ(actions.request_versions, 0);
 }
 
 TEST_F(ReadMachineTest, StartsOverIfTheOnlySourceOfTheNewestVersionIsLate) {
