@@ -44,3 +44,9 @@ def flip_bits(paths, is_selected):
                     flipped_count += 1
             contents.flush()
     return flipped_count
+
+
+def throttle_disk(cluster, name, bytes_per_second=0, delay_microseconds=0):
+    """The server must have one disk, and run with --throttle-disks."""
+    (path,) = cluster.get_disk_paths(name)
+    path.with_name(f"{path.name}.throttle").write_text(f"{bytes_per_second} {delay_microseconds}")

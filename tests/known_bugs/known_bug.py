@@ -91,12 +91,6 @@ def create_clone(cluster, size_bytes):
     cluster.run_kobalt("volume", "clone", "template@base", "disk")
 
 
-def throttle_disk(cluster, name, bytes_per_second=0, delay_microseconds=0):
-    """The server must have one disk, and run with --throttle-disks."""
-    (path,) = cluster.get_disk_paths(name)
-    path.with_name(f"{path.name}.throttle").write_text(f"{bytes_per_second} {delay_microseconds}")
-
-
 @contextlib.contextmanager
 def run_process(*command, **popen_options):
     """Yields the process, and kills it afterwards."""

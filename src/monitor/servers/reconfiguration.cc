@@ -71,8 +71,12 @@ void Reconfiguration::advance_moves(bool includes_rebalances) {
     }
   }
   for (const PartitionId partition_id : rebalances) {
-    if (!is_truncated() && can_begin_rebalance(partition_id)) {
-      begin_move(partition_id, assignment_[partition_id]);
+    if (is_truncated()) {
+      break;
+    }
+    if (const ServerSet target = select_rebalance_target(partition_id);
+        can_begin_rebalance(partition_id, target)) {
+      begin_move(partition_id, target);
     }
   }
 }
@@ -183,9 +187,8 @@ bool Reconfiguration::can_commit_move(PartitionId partition_id) const {
           count_complete(row.target) >= count_complete(row.replicas));
 }
 
-bool Reconfiguration::can_begin_rebalance(PartitionId partition_id) const {
+bool Reconfiguration::can_begin_rebalance(PartitionId partition_id, const ServerSet& target) const {
   const ServerSet& replicas = map_.rows[partition_id].replicas;
-  const ServerSet& target = assignment_[partition_id];
   // Filling the copies that stay comes first. But one with a lost block is never complete, and a
   // drain must end.
   const bool is_drain = std::ranges::any_of(replicas, [&](ServerId server_id) {
@@ -197,6 +200,54 @@ bool Reconfiguration::can_begin_rebalance(PartitionId partition_id) const {
                ? tracker_.get_copy_state(server_id, partition_id) >= min_state
                : incoming_move_counts_[server_id] < get_max_incoming_moves(map_);
   });
+}
+
+std::size_t Reconfiguration::count_shared_labels(const ServerSet& servers,
+                                                 std::string ServerEntry::* label) const {
+  std::size_t pair_count = 0;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    const std::string& value = map_.servers.at(servers[index]).*label;
+    pair_count += std::count_if(servers.begin(), servers.begin() + index, [&](ServerId other_id) {
+      return !value.empty() && map_.servers.at(other_id).*label == value;
+    });
+  }
+  return pair_count;
+}
+
+/// Replaces one replica of those that the plan moves. The other two are then a quorum, so a seal
+/// does not wait until a new member has copied every layer of its chunk (rule R6).
+ServerSet Reconfiguration::select_rebalance_target(PartitionId partition_id) const {
+  const ServerSet& replicas = map_.rows[partition_id].replicas;
+  const ServerSet& planned = assignment_[partition_id];
+  const auto is_planned = [&](ServerId server_id) { return planned.contains(server_id); };
+  if (planned.size() < kReplicaCount || replicas.has_majority(is_planned)) {
+    return planned;
+  }
+  // A copy that the plan moves may never become complete, and the commit would wait for it.
+  const auto can_stay = [&](ServerId server_id) {
+    return is_planned(server_id) ||
+           tracker_.get_copy_state(server_id, partition_id) == CopyState::kComplete;
+  };
+  const std::size_t max_shared_rack_count =
+      std::max(count_shared_labels(replicas, &ServerEntry::rack),
+               count_shared_labels(planned, &ServerEntry::rack));
+  for (const ServerId leaving_id : replicas) {
+    for (const ServerId joining_id : planned) {
+      if (is_planned(leaving_id) || replicas.contains(joining_id)) {
+        continue;
+      }
+      ServerSet target;
+      for (const ServerId server_id : replicas) {
+        target.push_back(server_id == leaving_id ? joining_id : server_id);
+      }
+      if (std::ranges::all_of(target, can_stay) &&
+          count_shared_labels(target, &ServerEntry::host) == 0 &&
+          count_shared_labels(target, &ServerEntry::rack) <= max_shared_rack_count) {
+        return target;
+      }
+    }
+  }
+  return planned;
 }
 
 /// Keeps every survivor, even if the plan moves it too, so that the commit needs no copy.

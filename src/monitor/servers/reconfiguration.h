@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "monitor/servers/plan_cache.h"
@@ -46,7 +47,11 @@ class Reconfiguration {
   [[nodiscard]] bool has_usable_majority(const ServerSet& servers, PartitionId partition_id) const;
   [[nodiscard]] bool is_move_obsolete(PartitionId partition_id) const;
   [[nodiscard]] bool can_commit_move(PartitionId partition_id) const;
-  [[nodiscard]] bool can_begin_rebalance(PartitionId partition_id) const;
+  [[nodiscard]] bool can_begin_rebalance(PartitionId partition_id, const ServerSet& target) const;
+  /// Returns the number of pairs of `servers` that have the same nonempty `label`.
+  [[nodiscard]] std::size_t count_shared_labels(const ServerSet& servers,
+                                                std::string ServerEntry::* label) const;
+  [[nodiscard]] ServerSet select_rebalance_target(PartitionId partition_id) const;
   [[nodiscard]] ServerSet select_rebuild_target(PartitionId partition_id) const;
   void remove_lost_replica(PartitionId partition_id);
   void finish_move(PartitionId partition_id, bool includes_rebalances);

@@ -93,6 +93,26 @@ TEST_F(ReconfigurationTest, RebalanceWaitsForSynchronizedTargetThatMissedWrite) 
   EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 4}}));
 }
 
+TEST_F(ReconfigurationTest, RebalanceReplacesOneReplicaAtATimeOnDistinctHosts) {
+  proto::RegisterServerRequest request = make_registration(7);
+  request.set_host("host-3");
+  ASSERT_TRUE(commit_registration(request));
+  for (const ServerSet& target : {ServerSet{5, 2, 3}, ServerSet{5, 6, 3}, ServerSet{5, 6, 7}}) {
+    advance_time(1s);
+    run_epoch({7, 5, 6});
+    ASSERT_TRUE(std::ranges::is_permutation(get_row().target, target));
+    report_synchronized(target);
+    run_epoch({7, 5, 6});
+    ASSERT_FALSE(get_row().is_moving());
+  }
+}
+
+TEST_F(ReconfigurationTest, RebalanceFirstReplacesTheReplicaThatIsDown) {
+  advance_time(5s, {3});
+  run_epoch({1, 4, 5});
+  EXPECT_EQ(get_row().target, (ServerSet{1, 2, 4}));
+}
+
 TEST_F(ReconfigurationTest, IgnoresReportsOfEarlierEpochsAndIncarnations) {
   report_synchronized({1, 2, 4});
   run_epoch({1, 2, 4});
