@@ -4,6 +4,7 @@
 #include "protocol/messages/block_messages.h"
 #include "protocol/messages/repair_methods.h"
 #include "protocol/messages/server_methods.h"
+#include "server/repair/chunk_image.h"
 #include "simulation/disk_damage.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
@@ -158,6 +159,22 @@ Result<Buffer> read_first_region(Simulation& simulation, Volume& volume) {
   });
 }
 
+/// A requester with an earlier layer map would take the folded blocks for those of other layers.
+void require_old_layer_map_refused(Simulation& simulation, const ServerNode& requester,
+                                   const ServerNode& source) {
+  proto::CompareChunkRequest request;
+  request.mutable_chunk()->set_volume_id(get_first_volume(simulation).volume_id);
+  request.set_layer_map_revision(0);
+  request.mutable_range_digests()->Resize(kRangesPerChunk, 0);
+  const auto reply =
+      run_until_result<std::vector<ChunkFragment>>(simulation.scheduler, [&](auto callback) {
+        requester.find_context()->peers.call_peer(source.get_server_id(), kCompareChunk, request,
+                                                  2s, callback);
+      });
+  require_condition(get_error_code(reply) == ErrorCode::kStaleSenderEpoch,
+                    "a server refuses a comparison with layer_map_revision=0 after a deletion");
+}
+
 /// One replica has folded a deleted snapshot, and so has the same stored digest as another that
 /// missed the snapshot's blocks and has not heard of the deletion.
 template <bool kIsRepaired>
@@ -213,6 +230,7 @@ void compare_folded_and_incomplete_copies(Scheduler& scheduler) {
   const Result<Buffer> data = read_first_region(simulation, **snapshot);
   require_condition(!data || std::ranges::equal(data->get_span(), expected.get_span()),
                     "a deleted snapshot returns its content or an error");
+  require_old_layer_map_refused(simulation, *incomplete, *folded);
   simulation.require_convergence();
 }
 

@@ -101,9 +101,14 @@ class Migration {
                                                     [](const auto& /*reply*/) {});
   }
 
+  /// Returns after the requests that the leader has already received, too.
+  void execute_resize() {
+    simulation_.cluster.get_operator().execute_request(kChangeSettings, build_resize_request());
+  }
+
   void grow_to_final_size(Side side) {
     size_bytes_ = volume_.get_size_bytes();
-    simulation_.cluster.get_operator().execute_request(kChangeSettings, build_resize_request());
+    execute_resize();
     simulation_.cluster.wait_until("the guest sees the final size", [&] {
       return find_guest(side)->get_size_bytes() == size_bytes_;
     });
@@ -268,10 +273,18 @@ void migrate_under_faults(Scheduler& scheduler) {
     }
   }
   simulation.remove_faults();
+  // The detach of a crashed process may still be pending, and then fences its successor.
+  migration.execute_resize();
   simulation.cluster.wait_until("both sides share the volume and are idle", [&] {
+    const proto::VolumeInfo info = migration.fetch_volume();
     return std::ranges::count_if(std::array{kSource, kDestination}, [&](Side side) {
              migration.start_guest(side, proto::ATTACH_HANDOVER);
              const auto guest = migration.find_guest(side);
+             const std::string& name = migration.get_node(side).get_host();
+             if (guest && guest->is_idle() && name != info.holder() && name != info.standby()) {
+               guest->detach_volume();
+               return false;
+             }
              return guest && guest->is_idle();
            }) == 2;
   });
