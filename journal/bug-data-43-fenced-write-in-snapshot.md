@@ -12,5 +12,5 @@
   See also PROMISE-2.
 - **Test.** In `VolumeTest`, `AttachWaitsUntilAnEarlierHolderCannotWriteToAPendingSnapshot` and
   `NewLayerStartsOnlyWhenAnEarlierHolderCannotWriteBelowIt`.
-- **Cost.** With a server down and a snapshot pending, an attach after a crash waits for the sweep, and so for
+- **Cost.** With a server down and a snapshot pending, an attach after a [takeover](bug-hang-49-pending-snapshot-stalls-attach.md) waits for the sweep, and so for
   a quorum of every chunk. Deleting the snapshot ends that wait.

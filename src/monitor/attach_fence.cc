@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/map_lookup.h"
+#include "monitor/catalog/attachments.h"
 #include "monitor/catalog/volume_record.h"
 
 namespace kobalt {
@@ -79,8 +80,9 @@ void distribute_fence(Leader& leader, proto::AttachMode mode, proto::AttachVolum
     const auto is_unfenced = [&](ServerId server_id) {
       return leader.get_distributor().is_unfenced(server_id, volume.revision());
     };
-    reply.set_has_unfenced_server(std::ranges::any_of(
-        map.servers, [&](const auto& server) { return is_unfenced(server.first); }));
+    reply.set_has_unfenced_server(std::ranges::any_of(map.servers, [&](const auto& server) {
+      return leader.get_distributor().is_unfenced(server.first, get_takeover_revision(volume));
+    }));
     const Result<void> fence =
         mode == proto::ATTACH_FORCE ? check_fence(map, volume, is_unfenced) : Result<void>();
     callback(fence.map([&] { return std::move(reply); }));

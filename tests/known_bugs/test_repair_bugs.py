@@ -1,46 +1,15 @@
-"""The replacement of servers, and rebuilds."""
+"""The replacement of servers, rebuilds, and the reconciliation after a client's crash."""
 
-import os
-import time
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
-
-from dev_cluster import CHUNK_BYTES, MIB
 from known_bug import (
     SMALL_CLUSTER,
     check_symptom_absent,
+    has_exited,
     mark_known_bug,
     poll_until,
-    throttle_disk,
-    try_read,
+    start_command,
 )
 from test_damaged_rebuilds import write_block_with_one_good_copy
-from transfer_support import write_volume
-from verified_load import wait_for_export
-
-
-@mark_known_bug("HANG-29", is_strict=False)
-def test_read_after_a_crash_does_not_wait_until_all_snapshots_have_moved(start_cluster):
-    cluster = start_cluster(
-        **SMALL_CLUSTER | {"servers": 5, "disk_size": "512M", "partitions": 1},
-        server_argument="--throttle-disks",
-    )
-    cluster.create_volume("disk", CHUNK_BYTES)
-    for index in range(24):
-        write_volume(cluster, "disk", 0, os.urandom(CHUNK_BYTES))
-        cluster.run_kobalt("snapshot", "create", f"disk@{index}")
-    uri = cluster.attach_volume("disk")
-    for name in set(cluster.get_names("server")) - set(cluster.locate_replicas(0)):
-        throttle_disk(cluster, name, bytes_per_second=2 * MIB)
-    # Concurrent drains give the move two new members.
-    server_ids = cluster.query_json("map", "locate", "disk", 0)["replicas"][:2]
-    with ThreadPoolExecutor() as executor:
-        list(executor.map(partial(cluster.run_kobalt, "server", "drain"), server_ids))
-    time.sleep(2)
-    cluster.kill_processes("gateway-1")
-    cluster.start_processes("gateway-1")
-    outcome = try_read(wait_for_export(uri), 0)
-    check_symptom_absent(outcome != "pending", "a read waits although its three replicas are up")
+from test_stalls import start_snapshot_without_quorum
 
 
 @mark_known_bug("HANG-28")
@@ -50,3 +19,16 @@ def test_rebuild_ends_after_the_only_good_copy_of_a_block_is_removed(start_clust
     cluster.run_kobalt("server", "remove", good_name.removeprefix("server-"))
     is_rebuilt = poll_until(lambda: good_name not in cluster.get_replica_names())
     check_symptom_absent(is_rebuilt, "the rebuild does not end")
+
+
+@mark_known_bug("HANG-49")
+def test_takeover_does_not_wait_for_a_pending_snapshot_without_a_quorum(start_cluster):
+    cluster = start_cluster(
+        **SMALL_CLUSTER | {"servers": 6, "partitions": 64}, gateways=2, rebuild_delay="1h"
+    )
+    start_snapshot_without_quorum(cluster)
+    cluster.kill_processes("gateway-1")
+    cluster.run_kobalt("volume", "detach", "disk", "--force")
+    with start_command(cluster, "volume", "attach", "disk", "--gateway", "gateway-2") as command:
+        check_symptom_absent(has_exited(command), "the attach waits for a chunk without a quorum")
+        assert command.returncode == 0

@@ -58,13 +58,19 @@ bool must_defer(const proto::VolumeRecord& volume, LeaseTable& leases,
          volume.holder() != request.holder() && !can_take_over(volume, leases, now);
 }
 
-/// Fences the present attachment.
+/// Fences the present attachment. `has_holder_ended` if that can submit no further write.
 void advance_generation(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord& volume,
-                        TimePoint now) {
+                        bool has_holder_ended, TimePoint now) {
+  // The state that a recovery has lost may have had any holder.
+  const bool is_takeover = !has_holder_ended || volume.min_next_generation() > volume.generation();
+  const std::uint64_t earlier_revision = volume.is_clean() ? 0 : get_takeover_revision(volume);
   leases.fence_lease(volume, now);
   volume.set_has_fenced_lease(leases.get_lease_wait(volume, now) > Duration::zero());
   volume.set_generation(std::max(volume.generation() + 1, volume.min_next_generation()));
   volume.set_revision(draft.allocate_revision());
+  if (draft.is_finalized()) {
+    volume.set_takeover_revision(is_takeover ? volume.revision() : earlier_revision);
+  }
 }
 
 /// A gateway closes its export before it detaches, so it has resumed the volume since.
@@ -77,14 +83,15 @@ bool is_detach_cancelled(const ChangeDraft& draft, const proto::VolumeRecord& vo
 void issue_generation(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord& volume,
                       const proto::AttachVolumeRequest& request, TimePoint now) {
   // The sender holds the lock of the attachment that it names, so that one no longer reads.
-  if (request.mode() == proto::ATTACH_HANDOVER && request.lock_id() != 0 &&
-      request.lock_id() == volume.lock_id()) {
+  const bool is_successor = request.mode() == proto::ATTACH_HANDOVER && request.lock_id() != 0 &&
+                            request.lock_id() == volume.lock_id();
+  if (is_successor) {
     leases.release_lease(volume);
   }
   if (request.mode() == proto::ATTACH_FORCE && volume.is_attached()) {
     draft.log_action({"volume.fence", volume.name(), "of " + volume.holder(), volume.volume_id()});
   }
-  advance_generation(draft, leases, volume, now);
+  advance_generation(draft, leases, volume, is_successor || !volume.is_attached(), now);
   assign_holder(draft, volume, request);
   volume.set_is_attached(true);
   volume.set_applied_revision(volume.settings_revision());
@@ -119,6 +126,10 @@ const proto::VolumeRecord* find_attachment(const ChangeDraft& draft, VolumeId vo
 }
 
 }  // namespace
+
+std::uint64_t get_takeover_revision(const proto::VolumeRecord& volume) {
+  return volume.has_takeover_revision() ? volume.takeover_revision() : volume.revision();
+}
 
 Result<proto::AttachVolumeReply> attach_volume(ChangeDraft& draft, LeaseTable& leases,
                                                const proto::AttachVolumeRequest& request,
@@ -190,7 +201,7 @@ Result<proto::VolumeInfo> release_volume(ChangeDraft& draft, LeaseTable& leases,
   const auto command =
       VolumeCommand::from_request(request, "volume.fence", "of " + request.holder());
   return update_volume(draft, command, [&](auto& volume) {
-    advance_generation(draft, leases, volume, now);
+    advance_generation(draft, leases, volume, /*has_holder_ended=*/false, now);
     volume.set_is_attached(false);
     remove_holder(volume);
     return Result<void>();

@@ -8,6 +8,9 @@ namespace kobalt {
 
 // Generations and leases (rules R3, R6 and R8). An operation that fails leaves the draft unchanged.
 
+/// Returns the revision with which a server refuses every earlier attachment that may still run.
+std::uint64_t get_takeover_revision(const proto::VolumeRecord& volume);
+
 /// The reply lacks the map, which must be encoded after the commit.
 Result<proto::AttachVolumeReply> attach_volume(ChangeDraft& draft, LeaseTable& leases,
                                                const proto::AttachVolumeRequest& request,

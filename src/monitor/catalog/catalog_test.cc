@@ -247,6 +247,31 @@ TEST_F(CatalogTest, DetachReleasesOnlyItsOwnLease) {
   EXPECT_EQ(force_attach(), kFullWait - 1s);
 }
 
+TEST_F(CatalogTest, TakeoverRevisionOutlastsRestartsUntilACleanDetach) {
+  const proto::VolumeRecord* volume = nullptr;
+  const auto attach_with_lock = [&](proto::AttachMode mode, std::uint64_t lock_id) {
+    proto::AttachVolumeRequest request;
+    request.set_name("data");
+    request.set_holder("gateway");
+    request.set_mode(mode);
+    request.set_lock_id(lock_id);
+    request.set_known_generation(state.get_volumes().at(1).generation());
+    request.set_known_sequence(state.get_sequence());
+    EXPECT_TRUE(commit_edit(
+        [&](ChangeDraft& draft) { return attach_volume(draft, leases, request, now); }));
+    volume = &state.get_volumes().at(1);
+    return get_takeover_revision(*volume);
+  };
+  EXPECT_EQ(attach_with_lock(proto::ATTACH_EXCLUSIVE, 5), 0);
+  EXPECT_EQ(attach_with_lock(proto::ATTACH_HANDOVER, 5), 0);
+  const std::uint64_t takeover_revision = attach_with_lock(proto::ATTACH_FORCE, 6);
+  EXPECT_EQ(takeover_revision, volume->revision());
+  EXPECT_EQ(attach_with_lock(proto::ATTACH_HANDOVER, 6), takeover_revision);
+  EXPECT_GT(attach_with_lock(proto::ATTACH_HANDOVER, 7), takeover_revision);
+  commit_detach(volume->generation());
+  EXPECT_EQ(attach_with_lock(proto::ATTACH_EXCLUSIVE, 8), 0);
+}
+
 TEST_F(CatalogTest, NewLeaderWaitsForEveryLeaseThatMayExist) {
   force_attach();
   ASSERT_TRUE(try_renewal(1));
