@@ -8,10 +8,13 @@
 - **Fix:** A digest reply carries the source's last revision that deleted anything, and counts only once the receiver
   has that revision. Servers offer the deletions of their last 4,096 revisions with their archives, and the recovery
   repeats those of snapshots and volumes that its archive lacks.
-- **Tests:** `merge_folded_and_incomplete_copies`, `StateRecoveryTest.SnapshotThatServerHasFoldedStaysDeleted` and
-  `VolumeThatServerHasDeletedStaysDeleted`. The original script for the zeros no longer applies, because its deletion
-  has no commit quorum.
-- **Cost:** A comparison is repeated 250 ms later if it overlaps a deletion.
-- **Open:** Servers do not store the generation table. If every witness that archived a deletion is lost, and every
-  server that applied it has restarted, a confirmed recovery still brings the snapshot or volume back with other
-  content. So it does for a snapshot whose clone was flattened in a lost change.
+- **After a restart:** Servers had the deletions only in memory. Each disk now saves the latest 2 KiB of them, about 200,
+  before it deletes their data.
+- **Clones:** The deletion of a clone's origin shows that the clone was flattened, so the recovery repeats that too.
+- **Tests:** `merge_folded_and_incomplete_copies`, `test_deletions_outlast_their_archives_and_a_restart_of_every_server`,
+  and `SnapshotThatServerHasFoldedStaysDeleted`, `VolumeThatServerHasDeletedStaysDeleted` and
+  `CloneOfDeletedSnapshotWasFlattened` of `StateRecoveryTest`. In the original script for the zeros, the deletion is now
+  refused, because two of three servers are cut off from the monitor.
+- **Cost:** A comparison is repeated 250 ms later if it overlaps a deletion. A deletion writes each disk's record.
+- **Limit:** Disks save no deletions before an upgrade is finalized. A confirmed recovery brings a snapshot or volume back
+  with other content if its deletion is on no disk, in no running server and in no surviving archive.

@@ -12,5 +12,6 @@
 - **Tests:** `StateRecoveryTest.ServerWithForeignDiskMustRegisterAgain`, `SilentServerMustRegisterAgain` and
   `ArchiveOfClusterInWipedEtcdLosesDespiteHigherSequence`.
 - **Cost:** A running server that cannot reach the monitors during a recovery restarts once.
-- **Open:** Before an upgrade is finalized, a silent server keeps its incarnation, because release 0.1.0 would erase its
-  disks otherwise.
+- **Before an upgrade is finalized,** a higher incarnation makes release 0.1.0 erase its disks. So a silent server gets one
+  only if the wiped etcd has it with the archive's incarnation and none of the archive's disks
+  (`SilentBlankServerMustRegisterAgainBeforeFinalization`). That record is missing if etcd is wiped a second time.

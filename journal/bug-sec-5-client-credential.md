@@ -19,8 +19,13 @@ upgrade is finalized. A disk's positions stop growing, for clients, at 2^40.
 
 ## Still open
 
-- Until the upgrade is finalized, positions have no tag and generations no limit, because servers and monitors may still go
-  back to 0.1.0. A false position then fails a disk, unless that incarnation stopped cleanly.
+- Until the upgrade is finalized, positions have no tag, because a server that went back to 0.1.0 would take a tagged one
+  for a lost write. A false position then fails a disk, unless that incarnation stopped cleanly. Ignoring the reports
+  would let a disk that did lose writes vote. The expected failure is
+  `test_false_position_is_ignored_before_the_upgrade_is_finalized`.
+- Until then a generation may exceed the last issued one by 8, because monitors of 0.1.0 do not push plain attaches. Such a
+  write fences the volume's next eight attachments at most, and no longer all of them
+  (`test_future_generation_is_refused_before_the_upgrade_is_finalized`).
 - A snapshot that a monitor of 0.1.0 created may be unprotected until its volume's next attach or snapshot.
 - By the code, a holder can seal a replica that has missed writes, which then outranks the others, in snapshots too.
   That was not reproduced. Preventing it needs the servers to verify a seal's quorum.

@@ -96,7 +96,7 @@ it too. Fix: `copy_bytes`.
   one write at a time, which clients skip by design; a recovery on it took 22.5 s. Only in that state
   is the disk made fast, and health is then required under the same load. Seeds 137 and 471 then drew
   a rebuild delay of 1.3 s, shorter than a restart on those disks, so that every restart began another
-  rebuild. The scenario's delay is now at least 3 s.
+  rebuild. That was [HANG-20](bug-hang-20-leader-and-restarts.md).
 - A flip in both labels makes a disk foreign, and the server rightly refuses to erase it.
 - The storm guard needs `rebuild_delay` to exceed `failure_timeout` by a heartbeat interval. With a
   difference of 100 ms, the first of three servers was replaced before the others counted as down.

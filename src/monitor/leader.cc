@@ -132,6 +132,7 @@ void Leader::save_all_positions(ChangeDraft& draft) {
   status_.save_progress(draft);
   for (const auto& [server_id, entry] : state_.get_map().servers) {
     save_positions(draft, tracker_, server_id);
+    save_outage_times(draft, tracker_, server_id);
   }
 }
 

@@ -40,6 +40,7 @@ void handle_registration_query(Leader& leader, proto::GetRegistrationRequest req
     responder.send_error(supported.error());
     return;
   }
+  leader.get_tracker().record_start(request.server_id());
   if (request.has_known_state()) {
     leader.get_tracker().record_registration_attempt(request.server_id());
   } else if (!request.address().empty()) {

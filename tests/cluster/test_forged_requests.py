@@ -2,6 +2,7 @@
 
 import pytest
 from dev_cluster import BLOCK_BYTES, MIB, wait_until
+from test_upgrade import CURRENT, previous, restart_as, start_previous_cluster  # noqa: F401
 from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, read_range, write_range
 from wire_client import SUCCESS, call_as_role, encode_message, encode_request, send_write
 
@@ -41,16 +42,41 @@ def test_client_credential_cannot_use_a_future_generation_or_the_archive(cluster
     assert read_range(handle, 0, BLOCK_BYTES) == NEW_BLOCK
 
 
+def start_partly_upgraded_cluster(start_previous):
+    """Returns the cluster, in which server-1 and the monitor are current, and an NBD handle."""
+    cluster = start_previous(servers=3, disks=1)
+    handle = connect_nbd(cluster.create_and_attach_volume(MIB))
+    for name in ("monitor-1", "server-1"):
+        restart_as(CURRENT, cluster, name)
+    cluster.wait_until_healthy()
+    return cluster, handle
+
+
+def test_future_generation_is_refused_before_the_upgrade_is_finalized(start_previous_cluster):  # noqa: F811
+    cluster, handle = start_partly_upgraded_cluster(start_previous_cluster)
+    fields = {
+        "volume_id": cluster.query_json("volume", "info", "disk")["id"],
+        "epoch": cluster.get_status()["epoch"],
+    }
+    server = cluster.list_servers()["server-1"]
+    assert send_write(cluster, server, generation=2**32 - 1, **fields) == PERMISSION_DENIED
+    write_range(handle, 0, NEW_BLOCK)
+
+
+def report_false_position(cluster, server):
+    """Reports a log position that the incarnation of `server`, which is server 1, never reached."""
+    report = encode_message({1: 1, 2: {1: server["incarnation"], 2: 0, 3: 1 << 60}})
+    frame = encode_request(METHOD_REPORT_DISK_POSITIONS, report)
+    assert call_as_role(cluster, server["address"], "client", frame) == SUCCESS
+
+
 def test_client_credential_cannot_fail_a_disk(cluster):
     cluster.wait_until_healthy()
     server = cluster.list_servers()["server-1"]
     cluster.kill_processes("server-1")
     cluster.start_processes("server-1")
     cluster.wait_until_healthy()
-    # A log position that the incarnation never reached.
-    report = encode_message({1: 1, 2: {1: server["incarnation"], 2: 0, 3: 1 << 60}})
-    frame = encode_request(METHOD_REPORT_DISK_POSITIONS, report)
-    assert call_as_role(cluster, server["address"], "client", frame) == SUCCESS
+    report_false_position(cluster, server)
     log_path = cluster.directory / "logs/server-1.log"
     wait_until(lambda: "forged log position" in log_path.read_text(), "the report is ignored")
     cluster.wait_until_healthy()

@@ -159,3 +159,30 @@ def test_snapshot_that_no_server_archived_is_not_confirmed(start_cluster):
     cluster.run_kobalt("snapshot", "create", "disk@next")
     assert read_range(handle, 0, len(NEW_BLOCK)) == NEW_BLOCK
     assert cluster.export_contents("disk@next").startswith(NEW_BLOCK)
+
+
+def test_deletions_outlast_their_archives_and_a_restart_of_every_server(start_cluster):
+    cluster = start_cluster(servers=3, disks=2, disk_size="128M", partitions=16)
+    handle = connect_nbd(cluster.create_and_attach_volume(VOLUME_BYTES))
+    cluster.run_kobalt("snapshot", "create", "disk@deleted")
+    write_range(handle, 0, NEW_BLOCK)
+    cluster.run_kobalt("snapshot", "create", "disk@kept")
+    cluster.create_volume("deleted", MIB)
+    cluster.wait_until_healthy()
+    cluster.stop_processes("server-3")
+    cluster.run_kobalt("snapshot", "delete", "disk@deleted")
+    cluster.run_kobalt("volume", "delete", "deleted")
+    # A forced attach returns once the servers have applied all earlier changes.
+    write_range(connect_nbd(cluster.attach_volume("disk", "--force")), 0, NEW_BLOCK)
+    cluster.stop_cluster()
+
+    shutil.rmtree(cluster.directory / "etcd-1")
+    for name in ("server-1", "server-2"):
+        # The first disk has the archive.
+        cluster.get_disk_paths(name)[0].unlink()
+    cluster.try_start_processes("etcd-1", "monitor-1", *cluster.get_names("server"))
+    cluster.wait_for_status_error("cluster recover")
+    cluster.run_kobalt("cluster", "recover", "--confirm-data-loss", "--timeout=10s")
+    assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["disk"]
+    snapshots = cluster.query_json("snapshot", "list", "disk")
+    assert [snapshot["name"].rpartition("@")[2] for snapshot in snapshots] == ["kept"]

@@ -138,9 +138,7 @@ void start_half_built_copy_first(Scheduler& scheduler) {
 }
 
 void restart_servers_during_rebuild(Scheduler& scheduler) {
-  Parameters parameters = generate_rebuild_parameters(scheduler, 5);
-  // A restart that outlasts the delay is a further loss, and starts another rebuild.
-  parameters.monitor.rebuild_delay = std::max<Duration>(parameters.monitor.rebuild_delay, 3s);
+  const Parameters parameters = generate_rebuild_parameters(scheduler, 5);
   Simulation simulation(scheduler, parameters);
   simulation.workload.cover_volumes(OperationKind::kWrite);
   slow_down_cluster(simulation);
@@ -180,6 +178,25 @@ void restart_servers_during_rebuild(Scheduler& scheduler) {
     require_condition(wait_for_health(simulation, scheduler.get_time() + 30s),
                       "the cluster becomes healthy under load once the saturated disk is fast");
   }
+  simulation.require_convergence();
+}
+
+/// No leader lasts for a rebuild delay.
+void rebuild_despite_leader_changes(Scheduler& scheduler) {
+  Parameters parameters = generate_rebuild_parameters(scheduler, 4);
+  parameters.monitor.rebuild_delay = 30s;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& lost_server = *shuffle_replicas(simulation)[0];
+  lost_server.retire_node();
+  for (int count = 0; count < 6; ++count) {
+    std::ranges::for_each(simulation.cluster.get_monitors(), &Node::crash_process);
+    std::ranges::for_each(simulation.cluster.get_monitors(), &Node::start_process);
+    scheduler.run_for(20s);
+  }
+  require_condition(
+      simulation.cluster.fetch_map().servers.at(lost_server.get_server_id()).weight == 0,
+      "the dead server is replaced");
   simulation.require_convergence();
 }
 
@@ -265,6 +282,7 @@ std::vector<Scenario> list_membership_scenarios() {
           {"drain_and_remove_server", drain_and_remove_server},
           {"start_half_built_copy_first", start_half_built_copy_first},
           {"restart_servers_during_rebuild", restart_servers_during_rebuild},
+          {"rebuild_despite_leader_changes", rebuild_despite_leader_changes},
           {"write_unaligned_during_slow_rebuild", write_unaligned_during_slow_rebuild},
           {"lose_server_without_spare_space", lose_server_without_spare_space},
           {"cut_off_a_third_of_servers", cut_off_a_third_of_servers},

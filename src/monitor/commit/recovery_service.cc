@@ -81,7 +81,8 @@ void RecoveryService::recover_cluster(const proto::RecoverClusterRequest& reques
         make_refusal("too few servers have reported to tell whether etcd is current; start them");
   }
   if (reply.was_recovered()) {
-    start_attempt(archives_.plan_recovery(loop_.generate_random()), std::move(responder), author);
+    start_attempt(archives_.plan_recovery(state_, loop_.generate_random()), std::move(responder),
+                  author);
   } else {
     responder.send_reply(reply);
   }

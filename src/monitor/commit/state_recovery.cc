@@ -96,20 +96,49 @@ bool is_volume_deleted(const proto::GenerationEntry& entry, VolumeId volume_id) 
          entry.volume_id() - volume_id <= entry.preceding_count();
 }
 
-/// Deletes the snapshots that a server with the entry's layer map cannot read any more.
-void remove_folded_snapshots(ChangeDraft& draft, const proto::GenerationEntry& entry) {
-  const proto::VolumeRecord* found = draft.find_volume(entry.volume_id());
-  if (found == nullptr || found->snapshots().empty()) {
-    return;
+/// By volume id and revision.
+using DeletionTable =
+    absl::btree_map<std::pair<VolumeId, std::uint64_t>, const proto::GenerationEntry*>;
+
+bool has_deleted_volume(const DeletionTable& deletions, VolumeId volume_id) {
+  return std::any_of(
+      deletions.lower_bound({volume_id, 0}), deletions.end(),
+      [&](const auto& later) { return is_volume_deleted(*later.second, volume_id); });
+}
+
+/// Returns whether a server cannot read the snapshot with `layers` any more.
+bool has_deleted_snapshot(const DeletionTable& deletions, VolumeId volume_id,
+                          const proto::LayerSet& layers) {
+  return std::any_of(
+      deletions.lower_bound({volume_id, 0}), deletions.lower_bound({volume_id + 1, 0}),
+      [&](const auto& own) {
+        return !decode_layer_map(own.second->layer_map()).preserves_reads(decode_layer_set(layers));
+      });
+}
+
+/// Deletes the snapshots and the origin of a volume whose data the servers have deleted.
+void remove_deleted_snapshots(ChangeDraft& draft, const DeletionTable& deletions,
+                              VolumeId volume_id) {
+  proto::VolumeRecord volume = *draft.find_volume(volume_id);
+  // Its deletion required that the clone was flattened, and that no snapshot used it.
+  const bool is_origin_deleted =
+      !volume.origins().empty() &&
+      (has_deleted_volume(deletions, volume.origins(0).volume_id()) ||
+       has_deleted_snapshot(deletions, volume.origins(0).volume_id(), volume.origins(0).layers()));
+  if (is_origin_deleted) {
+    volume.set_uses_origins(false);
+    volume.set_is_flattening(false);
+    volume.set_settings_revision(volume.settings_revision() + 1);
+    release_unused_origins(draft, volume);
+    draft.put_volume(volume);
   }
-  proto::VolumeRecord volume = *found;
-  const LayerMap layer_map = decode_layer_map(entry.layer_map());
   // The last snapshot of an open group is not ready, and ends with its group.
   for (int index = volume.snapshots_size() - (volume.has_snapshot_group() ? 2 : 1); index >= 0;
        --index) {
     const proto::SnapshotRecord& snapshot = volume.snapshots(index);
     if (snapshot.info().clone_count() == 0 &&
-        !layer_map.preserves_reads(decode_layer_set(snapshot.layers()))) {
+        ((is_origin_deleted && snapshot.uses_origins()) ||
+         has_deleted_snapshot(deletions, volume_id, snapshot.layers()))) {
       remove_snapshot(draft, volume, index);
       draft.put_volume(volume);
     }
@@ -221,7 +250,7 @@ std::string StateRecovery::describe_uncertainty() const {
   return {};
 }
 
-RecoveryPlan StateRecovery::plan_recovery(std::uint64_t random) {
+RecoveryPlan StateRecovery::plan_recovery(const ClusterState& stale_state, std::uint64_t random) {
   RecoveryPlan plan;
   if (describe_uncertainty().empty()) {
     plan.expected_commits.emplace();
@@ -251,7 +280,7 @@ RecoveryPlan StateRecovery::plan_recovery(std::uint64_t random) {
   repeat_lost_deletions();
   ClusterMap map = archive_->get_map();
   for (auto& [server_id, entry] : map.servers) {
-    entry.incarnation = select_incarnation(server_id);
+    entry.incarnation = select_incarnation(stale_state, server_id);
   }
   plan.snapshot = skip_counters(*archive_, std::move(map), latest, !plan.expected_commits, random);
   adopt_disks(plan.snapshot);
@@ -272,17 +301,22 @@ const StateRecovery::Offer* StateRecovery::find_known_offer(ServerId server_id) 
 
 /// A blank server that has registered in a wiped etcd would otherwise pass for the archive's
 /// incarnation of the same number, and count in quorums. Now it restarts, and follows rule R10.
-Incarnation StateRecovery::select_incarnation(ServerId server_id) const {
+Incarnation StateRecovery::select_incarnation(const ClusterState& stale_state,
+                                              ServerId server_id) const {
   const Incarnation archived = archive_->get_map().servers.at(server_id).incarnation;
   const Offer* offer = find_value(offers_, server_id);
-  if (offer == nullptr) {
-    // Release 0.1.0 erases a disk that lacks the very incarnation of the map.
-    return archive_->is_finalized() ? archived + kIncarnationGap : archived;
-  }
-  const Incarnation offered = offer->request.incarnation();
   const auto is_unknown = [&](const proto::DiskState& disk) {
     return !has_disk(archive_->get_servers().at(server_id), disk.disk_id());
   };
+  if (offer == nullptr) {
+    const ServerEntry* stale_entry = find_value(stale_state.get_map().servers, server_id);
+    const bool is_impersonated =
+        stale_entry != nullptr && stale_entry->incarnation == archived &&
+        std::ranges::all_of(stale_state.get_servers().at(server_id).disks(), is_unknown);
+    // Release 0.1.0 erases a disk that lacks the very incarnation of the map.
+    return archive_->is_finalized() || is_impersonated ? archived + kIncarnationGap : archived;
+  }
+  const Incarnation offered = offer->request.incarnation();
   const bool is_foreign =
       find_known_offer(server_id) == nullptr ||
       (offered == archived && std::ranges::any_of(offer->request.disks(), is_unknown));
@@ -290,7 +324,7 @@ Incarnation StateRecovery::select_incarnation(ServerId server_id) const {
 }
 
 void StateRecovery::repeat_lost_deletions() {
-  absl::btree_map<std::pair<VolumeId, std::uint64_t>, const proto::GenerationEntry*> entries;
+  DeletionTable entries;
   for (const auto& [server_id, server] : archive_->get_map().servers) {
     if (const Offer* offer = find_known_offer(server_id)) {
       for (const proto::GenerationEntry& entry : offer->request.deletions()) {
@@ -308,14 +342,9 @@ void StateRecovery::repeat_lost_deletions() {
   // A clone has a higher id than its origin, which it must release first.
   for (const auto& encoded : std::views::reverse(archive_->get_encoded_volumes())) {
     const VolumeId volume_id = encoded.first;
-    const auto entry = entries.lower_bound({volume_id, 0});
-    for (auto own = entry; own != entries.end() && own->first.first == volume_id; ++own) {
-      remove_folded_snapshots(draft, *own->second);
-    }
+    remove_deleted_snapshots(draft, entries, volume_id);
     proto::VolumeRecord volume = *draft.find_volume(volume_id);
-    if (count_clones(volume) == 0 && std::any_of(entry, entries.end(), [&](const auto& later) {
-          return is_volume_deleted(*later.second, volume_id);
-        })) {
+    if (count_clones(volume) == 0 && has_deleted_volume(entries, volume_id)) {
       volume.clear_holder();
       erase_volume(draft, leases, std::move(volume), "volume.delete");
     }

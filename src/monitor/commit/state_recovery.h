@@ -37,8 +37,8 @@ class StateRecovery {
   [[nodiscard]] proto::RecoverClusterReply check_request(
       const proto::RecoverClusterRequest& request, std::uint64_t outage_token) const;
 
-  /// `random` makes the ids differ from those of any other recovery.
-  [[nodiscard]] RecoveryPlan plan_recovery(std::uint64_t random);
+  /// `stale_state` is that in etcd. `random` makes the ids differ from those of any other recovery.
+  [[nodiscard]] RecoveryPlan plan_recovery(const ClusterState& stale_state, std::uint64_t random);
 
  private:
   struct Offer {
@@ -55,7 +55,8 @@ class StateRecovery {
   /// Returns the server's offer, or null if there is none or it has none of the archive's disks.
   [[nodiscard]] const Offer* find_known_offer(ServerId server_id) const;
   /// Returns a higher incarnation than the running one unless that is known to be registered here.
-  [[nodiscard]] Incarnation select_incarnation(ServerId server_id) const;
+  [[nodiscard]] Incarnation select_incarnation(const ClusterState& stale_state,
+                                               ServerId server_id) const;
   /// Deletes from the archive the volumes and snapshots whose data the servers have deleted.
   void repeat_lost_deletions();
   /// Adds the disks of the registrations that the archive lacks.

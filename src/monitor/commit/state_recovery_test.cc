@@ -39,8 +39,8 @@ class StateRecoveryTest : public MonitorFixture {
     }
   }
 
-  ClusterState recover_state() {
-    return load_state(encode_change(recovery.plan_recovery(1).snapshot)).value();
+  ClusterState recover_state(const ClusterState& stale_state = {}) {
+    return load_state(encode_change(recovery.plan_recovery(stale_state, 1).snapshot)).value();
   }
 
   /// Adds volume 1 with a snapshot of layer 0 and one of the layers 0 and 1.
@@ -149,6 +149,48 @@ TEST_F(StateRecoveryTest, IgnoresDeletionInClusterOfWipedEtcd) {
   recovery.handle_offer(offer);
   send_archive(make_offer(3, 3));
   EXPECT_EQ(recover_state().get_volumes().at(1).snapshots_size(), 2);
+}
+
+TEST_F(StateRecoveryTest, CloneOfDeletedSnapshotWasFlattened) {
+  add_volume_with_snapshots();
+  commit_edit([&](ChangeDraft& draft) {
+    proto::VolumeRecord parent = *draft.find_volume(1);
+    parent.mutable_snapshots(0)->mutable_info()->set_clone_count(1);
+    draft.put_volume(parent);
+    proto::VolumeRecord clone;
+    clone.set_volume_id(draft.allocate_volume_id());
+    clone.set_name("clone");
+    *clone.mutable_layers() = encode_layer_set(LayerSet(0));
+    clone.set_uses_origins(true);
+    proto::Origin& origin = *clone.add_origins();
+    origin.set_volume_id(1);
+    origin.set_name("data@first");
+    *origin.mutable_layers() = parent.snapshots(0).layers();
+    draft.put_volume(clone);
+  });
+  proto::OfferArchiveRequest offer = make_offer(3, 3);
+  *add_deletion(offer).mutable_layer_map() = encode_layer_map({1, {{{1, 1}, 0}}});
+  send_archive(offer);
+  const ClusterState recovered = recover_state();
+  EXPECT_TRUE(recovered.get_volumes().at(2).origins().empty());
+  EXPECT_EQ(recovered.get_volumes().at(1).snapshots_size(), 1);
+}
+
+TEST_F(StateRecoveryTest, SilentBlankServerMustRegisterAgainBeforeFinalization) {
+  const auto build_state = [&](std::uint64_t first_disk_id) {
+    proto::StateChange snapshot = state.build_snapshot();
+    snapshot.clear_schema_version();
+    snapshot.clear_commit_history();
+    snapshot.mutable_servers(0)->mutable_disks(0)->set_disk_id(first_disk_id);
+    return load_state(encode_change(snapshot)).value();
+  };
+  const ClusterState stale_state = build_state(kBlankDiskId);
+  state = build_state(1);
+  ASSERT_FALSE(state.is_finalized());
+  send_archive(make_offer(3, 3));
+  const ClusterState recovered = recover_state(stale_state);
+  EXPECT_GT(recovered.get_map().servers.at(1).incarnation, 1);
+  EXPECT_EQ(recovered.get_map().servers.at(2).incarnation, 1);
 }
 
 }  // namespace

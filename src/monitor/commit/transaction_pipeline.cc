@@ -196,9 +196,12 @@ void TransactionPipeline::run_batch() {
 
 void TransactionPipeline::run_queries() {
   Batch batch;
-  if (is_stalled()) {
-    ChangeDraft draft(state_);
-    run_operations(Scope::kQuery, draft, batch);
+  std::deque<Operation>& queries = queues_[static_cast<std::size_t>(Scope::kQuery)];
+  while (is_stalled() && !queries.empty() && batch.completions.size() < kMaxBatchOperations) {
+    // The edits of a lease renewal are never committed, so no other query may see them.
+    ChangeDraft discarded(state_);
+    batch.completions.push_back(queries.front()(discarded));
+    queries.pop_front();
   }
   if (batch.completions.empty() && !stores_.log.is_keepalive_due()) {
     is_busy_ = false;

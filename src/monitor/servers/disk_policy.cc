@@ -90,8 +90,9 @@ void DiskPolicy::assess_absent_disks() {
               is_mass_outage || record.is_in_maintenance());
     };
     // By the failure timeout, the servers that failed at the same moment are known to have.
-    assessment.are_absent_disks_lost = absence >= options_.failure_timeout &&
-                                       std::ranges::none_of(view.get_disk_reports(), may_return);
+    assessment.are_absent_disks_lost =
+        std::min(absence, tracker_.get_running_time()) >= options_.failure_timeout &&
+        std::ranges::none_of(view.get_disk_reports(), may_return);
     const auto has_other_voters = [&](PartitionId partition_id) {
       return tracker_.are_other_replicas_at_least(server_id, partition_id, CopyState::kIncomplete);
     };

@@ -124,8 +124,8 @@ void MembershipPolicy::replace_lost_servers(ChangeDraft& draft) {
     }
     // The sum includes the present outage, so it counts only for a server that keeps returning.
     const Duration outage = tracker_.get_view(server_id).assessment.outage.get_total();
-    if (is_down && (tracker_.get_unexpected_silence(server_id) >= options_.rebuild_delay ||
-                    outage >= 2 * options_.rebuild_delay)) {
+    const Duration delay = tracker_.get_replacement_delay(server_id);
+    if (is_down && (tracker_.get_unexpected_silence(server_id) >= delay || outage >= 2 * delay)) {
       lost_servers.insert(server_id);
     }
   }

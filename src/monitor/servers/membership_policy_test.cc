@@ -225,5 +225,43 @@ TEST_F(MembershipPolicyTest, RemovedServerLeavesWhenEmptyAndCannotReturn) {
             ErrorCode::kPermissionDenied);
 }
 
+TEST_F(MembershipPolicyTest, NewLeaderContinuesTheRebuildDelay) {
+  add_servers(6);
+  const auto change_leader = [&] {
+    commit_edit([&](ChangeDraft& draft) {
+      for (const auto& [server_id, entry] : state.get_map().servers) {
+        save_outage_times(draft, tracker, server_id);
+      }
+    });
+    std::destroy_at(&tracker);
+    std::construct_at(&tracker, state, options, now);
+  };
+  EXPECT_THAT(run_policy(8s, {1, 2}), IsEmpty());
+  change_leader();
+  EXPECT_THAT(run_policy(2s, {1, 2}), IsEmpty()) << "this leader has not seen them down";
+  change_leader();
+  EXPECT_THAT(run_policy(1s, {1}), IsEmpty());
+  EXPECT_THAT(run_policy(4s, {1, 2}), ElementsAre(1));
+}
+
+TEST_F(MembershipPolicyTest, RestartThatOutlastsTheDelayStartsNoRebuild) {
+  add_servers(6);
+  advance_time(1s, {1, 2});
+  tracker.record_start(1);
+  EXPECT_THAT(run_policy(15s, {1, 2}), ElementsAre(2));
+  tracker.record_start(1);
+  EXPECT_THAT(run_policy(4s, {1, 2}), ElementsAre(1, 2));
+}
+
+TEST_F(MembershipPolicyTest, ServerInCrashLoopIsReplaced) {
+  add_servers(6);
+  for (int count = 0; count < 4 && !is_replaced(1); ++count) {
+    advance_time(1s);
+    tracker.record_start(1);
+    run_policy(15s, {1});
+  }
+  EXPECT_TRUE(is_replaced(1));
+}
+
 }  // namespace
 }  // namespace kobalt

@@ -10,6 +10,9 @@ namespace kobalt {
 /// half the rate, so the sum grows if the outages take more than a third of the time.
 class OutageMeter {
  public:
+  OutageMeter() = default;
+  explicit OutageMeter(Duration total) : total_(total) {}
+
   /// The sum stays at or below `limit`, so that one long outage is soon forgotten.
   void add_time(Duration elapsed, bool is_outage, Duration limit) {
     total_ = std::clamp(total_ + (is_outage ? elapsed : -elapsed / 2), Duration::zero(), limit);

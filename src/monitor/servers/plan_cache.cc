@@ -1,6 +1,7 @@
 #include "monitor/servers/plan_cache.h"
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
 #include <utility>
 
@@ -8,12 +9,22 @@ namespace kobalt {
 
 namespace {
 
-/// Partitions differ in size, so the plan stays below kNearlyFullFraction.
-constexpr double kPlannedFillFraction = 0.8;
+constexpr double kMinPlannedFillFraction = 0.8;
 /// A server that is this full gives up the replicas that it has not filled yet.
 constexpr double kOverfullFraction = 0.87;
+constexpr double kMarginStandardDeviations = 3;
 
 }  // namespace
+
+double compute_planned_room(const SpaceUsage& space) {
+  const auto get_room = [&](double fraction) {
+    return std::max(0.0, fraction * space.capacity_bytes - space.used_bytes);
+  };
+  // Chunks are hashed, so the number in the planned partitions has a Poisson distribution.
+  const double room_bytes = get_room(kNearlyFullFraction);
+  const double margin_bytes = kMarginStandardDeviations * std::sqrt(room_bytes * kChunkBytes);
+  return std::max(room_bytes - margin_bytes, get_room(kMinPlannedFillFraction));
+}
 
 bool have_different_servers(const ServerSet& left, const ServerSet& right) {
   return left != right && !std::ranges::is_permutation(left, right);
@@ -113,8 +124,7 @@ absl::btree_map<ServerId, std::uint32_t> PlanCache::compute_replica_limits() con
     return {};
   }
   for (auto& [server_id, limit] : limits) {
-    const SpaceUsage space = tracker_.get_usable_space(server_id);
-    const double room_bytes = kPlannedFillFraction * space.capacity_bytes - space.used_bytes;
+    const double room_bytes = compute_planned_room(tracker_.get_usable_space(server_id));
     limit += static_cast<std::uint32_t>(std::clamp<double>(room_bytes * complete_count / used_bytes,
                                                            0, state_.get_map().rows.size()));
   }

@@ -9,6 +9,10 @@
 
 namespace kobalt {
 
+/// Returns the bytes that a plan may add to a server: up to kNearlyFullFraction, less a margin for
+/// the differing sizes of partitions.
+double compute_planned_room(const SpaceUsage& space);
+
 /// The servers that each partition should end up on, indexed by partition id.
 using Assignment = std::vector<ServerSet>;
 

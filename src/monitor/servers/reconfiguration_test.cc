@@ -59,8 +59,8 @@ class ReconfigurationTest : public MonitorFixture {
   }
 
   [[nodiscard]] proto::ClusterStatus get_status() {
-    return build_cluster_status({state, tracker, &assignment, MembershipPolicy(tracker, options),
-                                 options.rebuild_delay, 0});
+    return build_cluster_status(
+        {state, tracker, &assignment, MembershipPolicy(tracker, options), 0});
   }
 
   Assignment assignment;

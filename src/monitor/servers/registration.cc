@@ -163,6 +163,17 @@ void save_positions(ChangeDraft& draft, const ServerTracker& tracker, ServerId s
   }
 }
 
+void save_outage_times(ChangeDraft& draft, const ServerTracker& tracker, ServerId server_id) {
+  if (!draft.get_state().is_finalized()) {
+    return;
+  }
+  if (const proto::OutageTimes times = tracker.build_outage_times(server_id);
+      times.SerializeAsString() !=
+      draft.find_record(server_id)->outage_times().SerializeAsString()) {
+    *draft.edit_record(server_id).mutable_outage_times() = times;
+  }
+}
+
 void save_deletions(ChangeDraft& draft, const ServerTracker& tracker, ServerId server_id) {
   bool has_deletion = false;
   for (const proto::RetainedCopy& copy : tracker.get_view(server_id).heartbeat.deleted_copies()) {

@@ -18,6 +18,9 @@ Result<void> validate_incarnation(const ServerEntry* entry, std::uint32_t server
 /// Copies the server's highest known log positions into its record, if they have changed.
 void save_positions(ChangeDraft& draft, const ServerTracker& tracker, ServerId server_id);
 
+/// Does the same for its outage times, so that changes of the leader do not postpone a rebuild.
+void save_outage_times(ChangeDraft& draft, const ServerTracker& tracker, ServerId server_id);
+
 /// Erases the retained copies that the server reports as deleted. Its positions are saved with
 /// that, so that a disk that reverts to before the deletion fails the rollback check.
 void save_deletions(ChangeDraft& draft, const ServerTracker& tracker, ServerId server_id);

@@ -93,11 +93,48 @@ ServerTracker::ServerTracker(const ClusterState& state, const MonitorOptions& op
       rebuild_delay_(options.rebuild_delay),
       last_time_(now) {
   for (const auto& [server_id, entry] : state.get_map().servers) {
-    reset_view(server_id);
+    inherit_outage_times(reset_view(server_id), state.get_servers().at(server_id).outage_times());
     if (state.get_servers().at(server_id).is_stopped_cleanly()) {
       record_stop(server_id);
     }
   }
+}
+
+void ServerTracker::inherit_outage_times(ServerView& view, const proto::OutageTimes& times) {
+  ServerAssessment& assessment = view.assessment;
+  view.inherited_silence = Duration(times.silence_nanoseconds());
+  assessment.outage = OutageMeter(Duration(times.outage_nanoseconds()));
+  assessment.disk_outage = OutageMeter(Duration(times.disk_outage_nanoseconds()));
+  assessment.unreachable_time = OutageMeter(Duration(times.unreachable_nanoseconds()));
+  // The saved times began after the last maintenance and mass failure.
+  assessment.maintenance_time =
+      -std::max(view.inherited_silence, assessment.disk_outage.get_total());
+  mass_failure_time_ = std::min(mass_failure_time_, -view.inherited_silence);
+}
+
+proto::OutageTimes ServerTracker::build_outage_times(ServerId server_id) const {
+  const proto::ServerRecord& record = state_.get_servers().at(server_id);
+  const ServerView& view = get_view(server_id);
+  if (view.liveness == Liveness::kUnknown) {
+    return record.outage_times();
+  }
+  const ServerAssessment& assessment = view.assessment;
+  proto::OutageTimes times;
+  if (view.liveness == Liveness::kDown && !record.is_replaced()) {
+    times.set_silence_nanoseconds(
+        std::min(get_unexpected_silence(server_id), rebuild_delay_).count());
+  }
+  times.set_outage_nanoseconds(assessment.outage.get_total().count());
+  times.set_disk_outage_nanoseconds(
+      std::min(assessment.disk_outage.get_total(), get_time_since_maintenance(server_id)).count());
+  times.set_unreachable_nanoseconds(assessment.unreachable_time.get_total().count());
+  return times;
+}
+
+Duration ServerTracker::get_replacement_delay(ServerId server_id) const {
+  return running_time_ < get_view(server_id).start_deadline
+             ? std::max(rebuild_delay_, kMaxRegistrationInterval)
+             : rebuild_delay_;
 }
 
 ServerView& ServerTracker::reset_view(ServerId server_id) {
@@ -137,13 +174,17 @@ void ServerTracker::advance_time(TimePoint now) {
     if (record.is_in_maintenance()) {
       assessment.maintenance_time = running_time_;
     }
+    // What the restarts of a crash loop have added must remain between them.
+    const Duration outage_limit = std::max(2 * std::max(limit, get_replacement_delay(server_id)),
+                                           assessment.outage.get_total());
     // Until the failure timeout it is open whether the silence is an outage.
     if (is_down) {
-      assessment.outage.add_time(is_mass_failure_ ? Duration{} : elapsed, !is_expected, 2 * limit);
+      assessment.outage.add_time(is_mass_failure_ ? Duration{} : elapsed, !is_expected,
+                                 outage_limit);
     } else if (get_silence(server_id) < failure_timeout_ / 3) {
-      assessment.outage.add_time(elapsed, false, 2 * limit);
+      assessment.outage.add_time(elapsed, false, outage_limit);
     } else if (get_silence(server_id) >= failure_timeout_) {
-      assessment.outage.add_time(failure_timeout_, !is_expected, 2 * limit);
+      assessment.outage.add_time(failure_timeout_, !is_expected, outage_limit);
     }
     assessment.disk_outage.add_time(elapsed, !is_down && view.has_absent_disk(), limit);
     assessment.unreachable_time.add_time(
@@ -162,6 +203,7 @@ void ServerTracker::mark_up(ServerView& view) {
     ++outage_revision_;
   }
   view.contact_time = running_time_;
+  view.inherited_silence = view.start_deadline = {};
 }
 
 void ServerTracker::record_registration(ServerId server_id) {
@@ -182,6 +224,12 @@ void ServerTracker::record_stop(ServerId server_id) {
 void ServerTracker::record_rollback_check(std::uint32_t server_id) {
   if (server_id < views_.size()) {
     views_[server_id].is_checking_disks = true;
+  }
+}
+
+void ServerTracker::record_start(std::uint32_t server_id) {
+  if (server_id < views_.size()) {
+    views_[server_id].start_deadline = running_time_ + kMaxRegistrationInterval;
   }
 }
 

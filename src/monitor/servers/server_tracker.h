@@ -79,6 +79,8 @@ struct ServerView {
   /// Readings of ServerTracker::get_running_time.
   Duration contact_time{};
   Duration up_time{};
+  /// Its silence under earlier leaders, until this one hears from it.
+  Duration inherited_silence{};
   ServerAssessment assessment;
   /// The last heartbeat of the present incarnation, without its report. Its disks hold the highest
   /// positions seen, and its deleted copies may be awaiting their commit.
@@ -106,6 +108,8 @@ struct ServerView {
   bool is_checking_disks = false;
   /// Until then, a server that is down counts as trying to register.
   Duration attempt_deadline{};
+  /// Until then, it counts as starting, which includes opening its disks.
+  Duration start_deadline{};
 };
 
 using DiskStates = google::protobuf::RepeatedPtrField<proto::DiskState>;
@@ -118,7 +122,7 @@ void merge_disks(DiskStates& known, const DiskStates& reported);
 /// Detects failures and collects the servers' reports.
 class ServerTracker {
  public:
-  /// `state` outlives the tracker.
+  /// The references outlive the tracker.
   ServerTracker(const ClusterState& state, const MonitorOptions& options, TimePoint now);
 
   /// Called periodically. A gap far longer than the period means that the monitor was not running;
@@ -138,7 +142,8 @@ class ServerTracker {
   [[nodiscard]] std::uint64_t get_outage_revision() const { return outage_revision_; }
   void record_accepted_loss() { ++outage_revision_; }
 
-  /// Both ignore an id that is not in the committed map.
+  /// These ignore an id that is not in the committed map.
+  void record_start(std::uint32_t server_id);
   void record_registration_attempt(std::uint32_t server_id);
   void record_rollback_check(std::uint32_t server_id);
 
@@ -165,8 +170,13 @@ class ServerTracker {
     return get_view(server_id).liveness == Liveness::kUp;
   }
   [[nodiscard]] Duration get_silence(ServerId server_id) const {
-    return running_time_ - get_view(server_id).contact_time;
+    const ServerView& view = get_view(server_id);
+    return running_time_ - view.contact_time +
+           (view.liveness == Liveness::kDown ? view.inherited_silence : Duration{});
   }
+  /// Returns the rebuild delay, or a longer one that covers a restart if the server is starting.
+  [[nodiscard]] Duration get_replacement_delay(ServerId server_id) const;
+  [[nodiscard]] proto::OutageTimes build_outage_times(ServerId server_id) const;
   [[nodiscard]] Duration get_time_since_maintenance(ServerId server_id) const {
     return running_time_ - get_view(server_id).assessment.maintenance_time;
   }
@@ -203,11 +213,12 @@ class ServerTracker {
 
  private:
   ServerView& reset_view(ServerId server_id);
+  void inherit_outage_times(ServerView& view, const proto::OutageTimes& times);
   void mark_up(ServerView& view);
 
   const ClusterState& state_;
   Duration failure_timeout_;
-  Duration rebuild_delay_;
+  const Duration& rebuild_delay_;
   TimePoint last_time_;
   Duration running_time_{};
   bool is_mass_failure_ = false;

@@ -54,10 +54,13 @@ std::string describe_outage(const StatusInputs& inputs, ServerId server_id) {
     consequence = "it holds no partition";
   } else if (record.is_in_maintenance()) {
     consequence = "it is in maintenance";
-  } else if (silence < inputs.rebuild_delay) {
-    consequence =
-        "its rebuild starts in " +
-        format_duration(std::chrono::ceil<std::chrono::seconds>(inputs.rebuild_delay - silence));
+  } else if (const Duration delay = inputs.tracker.get_replacement_delay(server_id);
+             silence < delay) {
+    consequence = "its rebuild starts in " +
+                  format_duration(std::chrono::ceil<std::chrono::seconds>(delay - silence));
+  }
+  if (inputs.tracker.get_running_time() < inputs.tracker.get_view(server_id).start_deadline) {
+    consequence += "; it has started, but has not registered yet";
   }
   return fmt::format("server {} is down; {}", server_id, consequence);
 }

@@ -13,7 +13,6 @@ struct StatusInputs {
   /// Null while the plan is unknown.
   const Assignment* assignment;
   const MembershipPolicy& membership;
-  Duration rebuild_delay;
   std::uint64_t check_round;
 };
 

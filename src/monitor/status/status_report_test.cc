@@ -23,7 +23,7 @@ class StatusReportTest : public MonitorFixture {
   proto::ClusterStatus build_status() {
     advance_time(1s);
     const Assignment assignment{get_row().replicas};
-    return build_cluster_status({state, tracker, &assignment, policy, options.rebuild_delay, 0});
+    return build_cluster_status({state, tracker, &assignment, policy, 0});
   }
 
   void expect_problem(const std::string& text) {

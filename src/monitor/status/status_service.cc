@@ -122,7 +122,7 @@ proto::ClusterStatus StatusService::build_status(std::uint64_t check_round) {
   update_reachability();
   proto::ClusterStatus status =
       build_cluster_status({sources_.state, sources_.tracker, sources_.plans.get_assignment(),
-                            sources_.membership, options_.rebuild_delay, check_round});
+                            sources_.membership, check_round});
   status.set_leader_address(options_.address);
   *status.mutable_upgrade() = sources_.releases.build_status();
   if (const auto progress = progress_.get_progress(); progress && !status.is_fully_replicated()) {

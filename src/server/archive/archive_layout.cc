@@ -7,6 +7,8 @@
 namespace kobalt {
 namespace {
 
+constexpr std::uint64_t kRecentRevisionCount = 4096;
+
 /// `offset_bytes` is a multiple of the block size.
 void write_pieces(DiskStore& store, bool is_second_slot, std::uint64_t offset_bytes,
                   std::string_view bytes, Callback<void> callback) {
@@ -47,6 +49,27 @@ proto::KnownState get_known_state(const ClusterView& view, const DiskList& open_
     }
   }
   return known;
+}
+
+std::vector<proto::GenerationEntry> list_recent_deletions(const ClusterView& view) {
+  const std::uint64_t revision = view.get_generation_revision();
+  const proto::ServerUpdate update =
+      view.build_update(view.get_epoch(), revision - std::min(revision, kRecentRevisionCount));
+  std::vector<proto::GenerationEntry> deletions;
+  for (const proto::GenerationEntry& entry : update.generations().entries()) {
+    if (entry.is_deleted()) {
+      deletions.push_back(entry);
+    } else if (!entry.layer_map().rules().empty()) {
+      proto::GenerationEntry& deletion = deletions.emplace_back();
+      deletion.set_volume_id(entry.volume_id());
+      deletion.set_revision(entry.layer_map().revision());
+      *deletion.mutable_layer_map() = entry.layer_map();
+    }
+  }
+  std::ranges::sort(deletions, std::greater(), [](const proto::GenerationEntry& entry) {
+    return std::pair(entry.revision(), entry.volume_id());
+  });
+  return deletions;
 }
 
 proto::CommitReport build_commit_report(ServerId server_id, const ClusterView& view,

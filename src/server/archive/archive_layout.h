@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <vector>
 
 #include "protocol/messages/commit.pb.h"
 #include "server/cluster_view.h"
@@ -33,6 +34,9 @@ inline Disk& find_archive_disk(const DiskList& open_disks) {
 
 /// Returns the latest state of the monitors that the server has seen, also before a restart.
 proto::KnownState get_known_state(const ClusterView& view, const DiskList& open_disks);
+
+/// Returns the deletions and layer maps of the latest revisions, the newest first.
+std::vector<proto::GenerationEntry> list_recent_deletions(const ClusterView& view);
 
 /// Leaves out the copy that is being received.
 proto::CommitReport build_commit_report(ServerId server_id, const ClusterView& view,

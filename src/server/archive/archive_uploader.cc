@@ -11,7 +11,6 @@ namespace kobalt {
 namespace {
 
 constexpr Duration kOfferTimeout = std::chrono::seconds(2);
-constexpr std::uint64_t kOfferedRevisionCount = 4096;
 
 }  // namespace
 
@@ -42,13 +41,10 @@ proto::OfferArchiveRequest ArchiveUploader::build_offer(const DiskList& open_dis
       *offer.add_disks() = state;
     }
   }
-  const std::uint64_t revision = view_.get_generation_revision();
-  const proto::ServerUpdate update =
-      view_.build_update(view_.get_epoch(), revision - std::min(revision, kOfferedRevisionCount));
-  for (const proto::GenerationEntry& entry : update.generations().entries()) {
-    if (entry.is_deleted() || !entry.layer_map().rules().empty()) {
-      *offer.add_deletions() = entry;
-    }
+  const std::vector<proto::GenerationEntry> deletions = list_recent_deletions(view_);
+  offer.mutable_deletions()->Add(deletions.begin(), deletions.end());
+  for (const Disk* disk : open_disks) {
+    offer.mutable_deletions()->MergeFrom(disk->get_record().deletions());
   }
   return offer;
 }

@@ -1,10 +1,42 @@
 #include "server/repair/garbage_collector.h"
 
 #include "base/mutation.h"
+#include "server/archive/archive_layout.h"
 
 namespace kobalt {
+namespace {
+
+/// A disk's record is written whole, with every commit of the monitors.
+constexpr std::size_t kMaxSavedDeletionBytes = 2048;
+
+}  // namespace
+
+void GarbageCollector::save_deletions() const {
+  if (!context_.view.is_finalized()) {
+    return;
+  }
+  proto::DiskRecord latest;
+  std::size_t size_bytes = 0;
+  for (proto::GenerationEntry& entry : list_recent_deletions(context_.view)) {
+    if (size_bytes < kMaxSavedDeletionBytes) {
+      size_bytes += entry.ByteSizeLong();
+      *latest.add_deletions() = std::move(entry);
+    }
+  }
+  const auto are_equal = [](const auto& left, const auto& right) {
+    return left.volume_id() == right.volume_id() && left.revision() == right.revision();
+  };
+  for (Disk* disk : context_.assignment.get_disks()) {
+    if (!std::ranges::equal(latest.deletions(), disk->get_record().deletions(), are_equal)) {
+      *disk->get_record().mutable_deletions() = latest.deletions();
+      // An error closes the disk.
+      disk->save_record([](const Result<void>& /*result*/) {});
+    }
+  }
+}
 
 void GarbageCollector::collect_all_volumes() {
+  save_deletions();
   for (const Disk* disk : context_.assignment.get_disks()) {
     for (const VolumeId volume_id : disk->get_store().list_volumes()) {
       collect_volume(disk->get_store(), volume_id);
@@ -13,6 +45,10 @@ void GarbageCollector::collect_all_volumes() {
 }
 
 void GarbageCollector::collect_volumes(const std::vector<VolumeId>& volume_ids) {
+  if (volume_ids.empty()) {
+    return;
+  }
+  save_deletions();
   for (const Disk* disk : context_.assignment.get_disks()) {
     for (const VolumeId volume_id : volume_ids) {
       collect_volume(disk->get_store(), volume_id);

@@ -24,6 +24,7 @@ class GarbageCollector {
   [[nodiscard]] CopyList get_deleted_copies() const;
 
  private:
+  void save_deletions() const;
   void collect_volume(DiskStore& store, VolumeId volume_id) const;
 
   const ReplicaContext& context_;
