@@ -12,5 +12,7 @@
 - **Tests:** `rebuild_with_lost_blocks`, `test_lost_block_does_not_stop_the_rebuilds_of_its_partition`,
   `test_clone_that_overwrote_a_lost_block_is_flattened`.
 - **Open:** A rebuild waits if one survivor has the block as unknown and the other lacks it. Counting the absent server
-  as having no good copy [lost data](bug-data-48-absent-good-copy.md). Refilling a disk on the same server waits for two
+  as having no good copy [lost data](bug-data-48-absent-good-copy.md). A removed server that returns with the block cannot be told from one that never
+  does, so ending the rebuild needs either an operator's acceptance of that loss, or repair from a copy outside the row.
+  Neither exists. The new replica meanwhile receives every other block and all writes. Refilling a disk on the same server waits for two
   complete copies. Both proceed once the block is overwritten.

@@ -3,9 +3,16 @@
 import random
 
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, wait_until
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, TIMEOUT_SECONDS, wait_until
 from disk_faults import flip_bits
-from verified_load import OLD_BLOCK, connect_nbd, read_range, write_range
+from verified_load import (
+    OLD_BLOCK,
+    connect_nbd,
+    is_completed,
+    read_range,
+    wait_for_export,
+    write_range,
+)
 
 OPTIONS = {"servers": 6, "disks": 1, "disk_size": "128M", "partitions": 1}
 
@@ -43,6 +50,26 @@ def test_move_waits_for_the_absent_server_with_the_only_good_copy(start_cluster,
     cluster.wait_until_replaced(good_name)
     cluster.wait_until_healthy()
     assert read_range(handle, 0, BLOCK_BYTES) == expected
+
+
+def test_intact_blocks_are_read_after_a_crash_while_the_only_good_copy_is_absent(start_cluster):
+    cluster = start_cluster(**OPTIONS)
+    handle, good_name, expected = write_block_with_one_good_copy(cluster)
+    write_range(handle, BLOCK_BYTES, OLD_BLOCK)
+    uri = handle.get_uri()
+    cluster.kill_processes("gateway-1")
+    cluster.start_processes("gateway-1")
+    handle = wait_for_export(uri)
+    damaged_block = bytearray(BLOCK_BYTES)
+    cookie = handle.aio_pread(damaged_block, 0)
+    intact_blocks = OLD_BLOCK + bytes(BLOCK_BYTES)
+    assert read_range(handle, BLOCK_BYTES, 2 * BLOCK_BYTES) == intact_blocks
+    assert not is_completed(handle, cookie, 1)
+
+    cluster.start_processes(good_name)
+    assert is_completed(handle, cookie, TIMEOUT_SECONDS)
+    assert damaged_block == expected
+    assert read_range(handle, 0, 3 * BLOCK_BYTES) == expected + intact_blocks
 
 
 def test_lost_block_does_not_stop_the_rebuilds_of_its_partition(start_cluster):

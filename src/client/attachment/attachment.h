@@ -83,6 +83,11 @@ class Attachment final : private LeaseHolder, private OperationDriver::Listener 
   [[nodiscard]] proto::Attachment build_renewal() const override;
   void apply_settings(const proto::VolumeInfo& volume) override;
   void handle_abandoned_write() override { sweep_.start_sweep(); }
+  /// A clone's absent block is not zero, and a rewrite above a snapshot would not decide its
+  /// content.
+  [[nodiscard]] bool may_rewrite() const override {
+    return !uses_origin_ && !has_pending_snapshot_;
+  }
   void handle_sweep_completion();
   void check_writable();
   [[nodiscard]] bool are_lower_layers_settled() const;

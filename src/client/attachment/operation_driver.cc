@@ -340,6 +340,16 @@ void OperationDriver::resume_waiters(Waiters<T>& waiters, ChunkIndex chunk_index
   }
 }
 
+// A held write would get its version after the seal, and replace what that has decided.
+void OperationDriver::rewrite_blocks(const ReadMachine& machine) {
+  const ChunkIndex chunk_index = machine.get_request().chunk_index;
+  if (listener_.may_rewrite() && !chunks_.reconciled.are_writes_held(chunk_index)) {
+    for (BlockRewrite& rewrite : machine.list_rewrites()) {
+      write_blocks(chunk_index, rewrite.range, std::move(rewrite.data), [](const Result<void>&) {});
+    }
+  }
+}
+
 void OperationDriver::reconcile_for_guest(ChunkIndex chunk_index) {
   const auto position = reconciliations_.find(chunk_index);
   if (position == reconciliations_.end()) {
@@ -408,7 +418,10 @@ void OperationDriver::perform_actions(Read& read, const ReadActions& actions) {
   } else if (actions.outcome != Outcome::kPending) {
     read.is_waiting = true;
     waiting_reads_[request.chunk_index].push_back(read.handle);
-    if (actions.outcome == Outcome::kNeedsReconciliation) {
+    if (actions.outcome == Outcome::kNeedsRewrite) {
+      rewrite_blocks(read.machine);
+    }
+    if (actions.outcome != Outcome::kWaitsForWrite) {
       reconcile_for_guest(request.chunk_index);
     }
   }
@@ -462,6 +475,9 @@ void OperationDriver::perform_actions(Reconciliation& reconciliation,
   if (actions.outcome == Outcome::kPending) {
     if (actions.release_writes) {
       resume_waiters(held_writes_, chunk_index);
+      if (chunks_.reconciled.allows_rewrites(chunk_index)) {
+        resume_waiters(waiting_reads_, chunk_index);
+      }
     }
     return;
   }

@@ -95,6 +95,8 @@ class OperationDriver {
     virtual void handle_abandoned_write() = 0;
     /// If not, a read that needs a reconciliation fails with kConflict, possibly inside its call.
     [[nodiscard]] virtual bool may_reconcile() const { return true; }
+    /// Whether writing what a read of the attachment's own blocks has returned changes no content.
+    [[nodiscard]] virtual bool may_rewrite() const { return false; }
 
    protected:
     ~Listener() = default;
@@ -172,6 +174,7 @@ class OperationDriver {
                             const Result<proto::ChunkDigest>& reply);
   void report_full_server(const Error& error);
 
+  void rewrite_blocks(const ReadMachine& machine);
   void reconcile_for_guest(ChunkIndex chunk_index);
   void handle_write_decision(ChunkIndex chunk_index);
   template <typename T>

@@ -94,6 +94,13 @@ ReadActions ReadMachine::handle_reply(RequestTag tag, ChunkFragment* fragment, T
   // abandoned write.
   if (quorum_.is_exhausted() && !has_abandoned_write() &&
       !chunks_.pending_writes.has_overlapping_write(request_.chunk_index, request_.range)) {
+    // A seal may still discard the unknown block as an interrupted write.
+    if (is_provisional_) {
+      state_ = State::kBlocked;
+      return chunks_.reconciled.is_reconciled(request_.chunk_index)
+                 ? start_unless_blocked(now)
+                 : ReadActions{.outcome = Outcome::kNeedsReconciliation};
+    }
     return {.outcome = Outcome::kCorrupted};
   }
   return continue_attempt(now);
@@ -101,11 +108,13 @@ ReadActions ReadMachine::handle_reply(RequestTag tag, ChunkFragment* fragment, T
 
 ReadActions ReadMachine::start_unless_blocked(TimePoint now) {
   state_ = State::kBlocked;
-  if (!chunks_.reconciled.is_readable(request_.chunk_index, request_.range) &&
-      !is_mutated("r6_read_unreconciled")) {
+  is_provisional_ = !chunks_.reconciled.is_readable(request_.chunk_index, request_.range) &&
+                    !is_mutated("r6_read_unreconciled");
+  if (is_provisional_ && (request_.content != ReadContent::kData ||
+                          !chunks_.reconciled.allows_rewrites(request_.chunk_index))) {
     return {.outcome = Outcome::kNeedsReconciliation};
   }
-  if (request_.is_after_pending_writes &&
+  if ((request_.is_after_pending_writes || is_provisional_) &&
       chunks_.pending_writes.has_overlapping_write(request_.chunk_index, request_.range)) {
     return {.outcome = Outcome::kWaitsForWrite};
   }
@@ -125,7 +134,7 @@ ReadActions ReadMachine::start_attempt(TimePoint now) {
   quorum_.start_attempt(chunks_.locate_chunk(request_.chunk_index));
 
   ReadActions actions;
-  if (chunks_.attachment.has_lease(now) && get_replica_set().get_size() > 0) {
+  if (chunks_.attachment.has_lease(now) && get_replica_set().get_size() > 0 && !is_provisional_) {
     CurrentReplicas& current = chunks_.current_replicas;
     actions.check_currency = current.record_read(request_.chunk_index, get_replica_set());
     quorum_.set_sufficient_members(
@@ -367,11 +376,50 @@ ReadActions ReadMachine::complete_when_acknowledged(TimePoint now) {
   if (has_abandoned_write() && !is_mutated("r6_keep_read_after_abandon")) {
     return start_unless_blocked(now);
   }
+  if (const auto rewrites = is_provisional_ ? list_rewrites() : std::vector<BlockRewrite>();
+      !rewrites.empty()) {
+    // A rewrite must not replace what a later write or seal has decided.
+    const auto is_outdated = [&](const BlockRewrite& rewrite) {
+      return (chunks_.reconciled.get_written_blocks(request_.chunk_index) &
+              to_block_mask(rewrite.range))
+          .any();
+    };
+    if (!chunks_.reconciled.allows_rewrites(request_.chunk_index) ||
+        std::ranges::any_of(rewrites, is_outdated)) {
+      return start_unless_blocked(now);
+    }
+    return {.outcome = Outcome::kNeedsRewrite};
+  }
   if (chunks_.pending_writes.has_unacknowledged_version(request_.chunk_index, *result_) &&
       !is_mutated("r7_return_unacknowledged_write")) {
     return {.outcome = Outcome::kWaitsForWrite};
   }
   return {.outcome = Outcome::kSucceeded};
+}
+
+std::vector<BlockRewrite> ReadMachine::list_rewrites() const {
+  std::vector<BlockRewrite> rewrites;
+  std::uint16_t next_block = request_.range.first_block;
+  const auto add_absent_blocks = [&](std::uint32_t end_block) {
+    if (next_block < end_block) {
+      rewrites.push_back({{next_block, static_cast<std::uint16_t>(end_block - next_block)}});
+    }
+  };
+  std::size_t offset_bytes = 0;
+  for (const BlockExtent& extent : result_->extents) {
+    add_absent_blocks(extent.range.first_block);
+    next_block = extent.range.get_end_block();
+    const std::size_t size_bytes =
+        extent.content == BlockContent::kData ? extent.range.block_count * kBlockBytes : 0;
+    if (extent.version.generation != chunks_.attachment.generation) {
+      rewrites.push_back({extent.range, size_bytes > 0
+                                            ? result_->data.slice(offset_bytes, size_bytes)
+                                            : Buffer()});
+    }
+    offset_bytes += size_bytes;
+  }
+  add_absent_blocks(request_.range.get_end_block());
+  return rewrites;
 }
 
 MemberMask ReadMachine::select_independent_clocks() const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "client/machines/actions.h"
 #include "client/quorum/read_quorum.h"
@@ -17,6 +18,12 @@ struct ChunkRead {
   bool is_after_pending_writes = false;
 };
 
+struct BlockRewrite {
+  BlockRange range;
+  /// Empty for zeros.
+  Buffer data;
+};
+
 struct ReadActions : Actions {
   enum class Outcome : std::uint8_t {
     kPending,
@@ -24,6 +31,10 @@ struct ReadActions : Actions {
     kNeedsReconciliation,
     /// Call advance_state when a write of the chunk has been acknowledged or abandoned.
     kWaitsForWrite,
+    /// Unless the chunk's writes are held, start those of list_rewrites at once. Then proceed as
+    /// for kNeedsReconciliation and kWaitsForWrite, and call advance_state when writes are released
+    /// too.
+    kNeedsRewrite,
     /// The machine has ended; see take_result.
     kSucceeded,
     /// The machine has ended, because no member has a valid copy of a block's newest version.
@@ -55,6 +66,8 @@ class ReadMachine {
   [[nodiscard]] const ReplicaSet& get_replica_set() const { return quorum_.get_replica_set(); }
   [[nodiscard]] std::uint32_t get_attempt() const { return attempt_; }
   [[nodiscard]] ChunkFragment&& take_result() { return std::move(*result_); }
+  /// Returns the content of the result's blocks that this attachment has not written.
+  [[nodiscard]] std::vector<BlockRewrite> list_rewrites() const;
 
  private:
   enum class State : std::uint8_t {
@@ -105,6 +118,8 @@ class ReadMachine {
   State state_ = State::kBlocked;
   /// A member was unresponsive or has failed, so the latency says nothing about the load.
   bool has_met_fault_ = false;
+  /// The attempt began while the chunk was unreconciled; see ReconciledChunks::allows_rewrites.
+  bool is_provisional_ = false;
   std::uint32_t attempt_ = 0;
   /// The count at the start of the attempt.
   std::uint64_t abandoned_write_count_ = 0;

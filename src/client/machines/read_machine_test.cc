@@ -69,6 +69,33 @@ TEST_F(ReadMachineTest, ReplicaOnTheClientsMachineSufficesOnlyIfTheOthersHaveNoQ
   EXPECT_EQ(actions.request_versions, 0);
 }
 
+TEST_F(ReadMachineTest, ReturnsBlocksOfABlockedChunkOnlyWithItsOwnVersion) {
+  ReadMachine blocked(chunks, {0, kRange});
+  const auto send_replies = [&](const ReadActions& start, Version version) {
+    send_reply(blocked, start.request_data, version);
+    return send_reply(blocked, start.request_versions, version);
+  };
+  EXPECT_EQ(blocked.advance_state(now).outcome, Outcome::kNeedsReconciliation);
+  chunks.reconciled.record_blocked_merge(0);
+  EXPECT_EQ(send_replies(blocked.advance_state(now), {1, 1}).outcome, Outcome::kNeedsRewrite);
+  ASSERT_EQ(blocked.list_rewrites().size(), 1);
+  EXPECT_EQ(blocked.list_rewrites().front().range, kRange);
+
+  chunks.reconciled.record_write(0, kRange);
+  const ReadActions repetition = blocked.advance_state(now);
+  ASSERT_EQ(repetition.outcome, Outcome::kPending) << "the result is older than that write";
+  EXPECT_EQ(send_replies(repetition, {2, 1}).outcome, Outcome::kSucceeded);
+}
+
+TEST_F(ReadMachineTest, DoesNotRewriteAfterASealWasSent) {
+  chunks.reconciled.record_blocked_merge(0);
+  ReadMachine blocked(chunks, {0, kRange});
+  const ReadActions start = blocked.advance_state(now);
+  send_reply(blocked, start.request_data);
+  chunks.reconciled.record_sent_seal(0);
+  EXPECT_EQ(send_reply(blocked, start.request_versions).outcome, Outcome::kNeedsReconciliation);
+}
+
 TEST_F(ReadMachineTest, StartsOverIfTheOnlySourceOfTheNewestVersionIsLate) {
   const ReadActions start = read.advance_state(now);
   send_reply(read, start.request_data);

@@ -63,6 +63,10 @@ ReconcileActions ReconcileMachine::handle_reply(RequestTag tag, const Result<Dig
   KOBALT_CHECK(tally_.get_pending()[tag.member_index]);
   tally_.record_digest(tag.member_index, reply ? std::optional(*reply) : std::nullopt);
   // An absent member may return with a valid copy.
+  if (state_ == State::kMerging && get_error_code(reply) == ErrorCode::kCorrupted &&
+      !is_every_member_present_) {
+    chunks_.reconciled.record_blocked_merge(chunk_index_);
+  }
   const bool is_permanent =
       get_error_code(reply) == ErrorCode::kNoSpace ||
       (get_error_code(reply) == ErrorCode::kCorrupted && is_every_member_present_);

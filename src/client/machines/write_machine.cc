@@ -23,6 +23,7 @@ WriteMachine::WriteMachine(ChunkStates& chunks, ChunkIndex chunk_index, BlockRan
   fragment_.data = std::move(data);
   compute_checksums(fragment_);
   chunks_.pending_writes.add_write(chunk_index_, fragment_);
+  chunks_.reconciled.record_write(chunk_index_, range);
 }
 
 WriteActions WriteMachine::advance_state(TimePoint now) {

@@ -22,7 +22,14 @@ void ReconciledChunks::record_abandoned_write(ChunkIndex chunk_index, BlockRange
   ++abandoned_write_count_;
 }
 
+void ReconciledChunks::record_blocked_merge(ChunkIndex chunk_index) {
+  if (is_unclean(chunk_index)) {
+    written_blocks_.try_emplace(chunk_index);
+  }
+}
+
 void ReconciledChunks::mark_reconciled(ChunkIndex chunk_index) {
+  written_blocks_.erase(chunk_index);
   unsealed_.erase(chunk_index);
   if (is_unclean(chunk_index)) {
     is_unclean_[chunk_index] = false;

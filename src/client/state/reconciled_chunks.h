@@ -50,6 +50,16 @@ class ReconciledChunks {
   [[nodiscard]] bool requires_seal(ChunkIndex chunk_index) const {
     return !unsealed_.empty() && unsealed_.contains(chunk_index);
   }
+  /// Returns whether the chunk's seal waits for an absent member, which may have the only intact
+  /// copy of a block. Its other blocks can then be read after they have been *rewritten*, which
+  /// outranks an interrupted write as a seal would.
+  [[nodiscard]] bool allows_rewrites(ChunkIndex chunk_index) const {
+    return written_blocks_.contains(chunk_index) && !requires_seal(chunk_index);
+  }
+  /// Requires allows_rewrites. Returns the blocks to which a write has begun since that holds.
+  [[nodiscard]] const BlockMask& get_written_blocks(ChunkIndex chunk_index) const {
+    return written_blocks_.at(chunk_index);
+  }
   [[nodiscard]] std::vector<ChunkIndex> list_unreconciled(ChunkRange chunks) const;
   /// A read during which this count changes starts over.
   [[nodiscard]] std::uint64_t get_abandoned_write_count() const { return abandoned_write_count_; }
@@ -63,6 +73,12 @@ class ReconciledChunks {
   }
 
   void record_abandoned_write(ChunkIndex chunk_index, BlockRange range);
+  void record_blocked_merge(ChunkIndex chunk_index);
+  void record_write(ChunkIndex chunk_index, BlockRange range) {
+    if (const auto chunk = written_blocks_.find(chunk_index); chunk != written_blocks_.end()) {
+      chunk->second |= to_block_mask(range);
+    }
+  }
   void record_sent_seal(ChunkIndex chunk_index) { unsealed_.try_emplace(chunk_index); }
   void mark_reconciled(ChunkIndex chunk_index);
 
@@ -84,6 +100,8 @@ class ReconciledChunks {
   std::vector<bool> is_unclean_;
   /// The chunks that only a seal reconciles, each with the blocks of its abandoned writes.
   absl::btree_map<ChunkIndex, BlockMask> unsealed_;
+  /// Has an entry for each unclean chunk whose merge was blocked.
+  absl::btree_map<ChunkIndex, BlockMask> written_blocks_;
   std::uint64_t abandoned_write_count_ = 0;
   /// Has an entry for each reconciliation in progress.
   absl::flat_hash_map<ChunkIndex, bool> holds_writes_;

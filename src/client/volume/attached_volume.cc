@@ -284,8 +284,9 @@ void AttachedVolume::release_attachment() {
   request.set_keeps_holder(detach_kind_ == DetachKind::kSuspension ||
                            detach_kind_ == DetachKind::kHandOver);
   const bool may_write = pending_write_count_ > 0 || (flattener_ && flattener_->is_copying());
-  // Otherwise every write was acknowledged, or has made its chunk unreconciled.
-  KOBALT_CHECK(may_write || attachment_.get_chunks().pending_writes.is_empty());
+  // Otherwise every write was acknowledged, or is to an unreconciled chunk.
+  KOBALT_CHECK(may_write || attachment_.get_chunks().pending_writes.is_empty() ||
+               !attachment_.get_chunks().reconciled.is_every_chunk_reconciled());
   request.set_is_clean(!is_fenced() && !may_write &&
                        (attachment_.get_chunks().reconciled.is_every_chunk_reconciled() ||
                         is_mutated("r6_always_detach_clean")));
