@@ -13,7 +13,8 @@
   standby. So the monitors allow the takeover, except from a gateway of release 0.1.0.
 - **Open.** Both sides wait if the monitors fail between the detach and the next attach. The holder cannot
   continue then, because its detach may have marked the volume clean, and the next attachment would reconcile
-  nothing. An unclean detach would cost a sweep per handover, and was not tried. A gateway that took over only for
+  nothing. An unclean detach would cost a sweep per handover, and would not close the gap: if the monitors
+  commit the attach and fail before their reply, the holder is fenced and the standby has no generation. A gateway that took over only for
   reads needs the monitors for its first write.
 - **Test.** `test_destination_that_has_only_read_writes_without_monitors`,
   `test_destination_takes_over_from_a_holder_that_died_before_the_migration` and

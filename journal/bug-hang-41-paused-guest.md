@@ -5,8 +5,10 @@
 - **Cause.** While its guest is paused, QEMU 7.2 reconnects the socket but does not initialize the device again. With
   the feature `CONFIGURE_MEM_SLOTS` it sends only changes of the memory map, so the new gateway got no memory.
 - **Fix.** QEMU is not offered that feature, and sends the whole map with each start. libblkio, which requires it, is
-  recognized by setting the owner first.
-- **Open.** That QEMU process notices no later restart either, until its guest is paused and resumed. The gateway has
+  recognized by setting the owner first. On `SIGTERM`, the connection of a stopped device passes to the next gateway, so
+  QEMU sees no disconnect at all.
+- **Open.** After a crash during the pause, that QEMU process notices no later restart either, until its guest is paused and resumed. The gateway has
   neither the guest's memory nor a channel for requests then.
-- **Test.** `test_paused_vhost_user_guest_continues_after_a_gateway_restart`.
+- **Test.** `test_paused_vhost_user_guest_continues_after_a_gateway_restart`,
+  `test_vhost_user_guest_that_is_not_running_keeps_its_connection_in_a_restart`.
 - **Cost.** A QEMU guest can have 8 memory regions, not 256. Each NUMA node and each DIMM takes at least one.

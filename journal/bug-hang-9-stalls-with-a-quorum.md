@@ -8,5 +8,8 @@
 - **Fix.** The [client's core](client-core.md) follows the [no-stall rule](stall-rule.md), and
   [replaces dead connections](connection-replacement.md). A restarted member of the only quorum still takes up to
   3 s to vote; the sequence of two restarts took 2.6 s.
-- **Test.** The simulator's stall checker, `test_connections_that_a_firewall_forgets_are_replaced`,
+  A gateway that restarted without a commit quorum refused connections, because opening an export is a commit. It now
+  listens provisionally from its saved state. Requests still wait for that quorum: an attachment needs a new generation,
+  and one that the servers have not stored could be issued twice.
+- **Test.** `test_gateway_accepts_connections_after_a_restart_without_a_commit_quorum`, the simulator's stall checker, `test_connections_that_a_firewall_forgets_are_replaced`,
   `test_corrupted_connections_are_replaced_while_another_server_is_dead`, and `bench/failures 'stall/*'`.

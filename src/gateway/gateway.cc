@@ -31,7 +31,8 @@ void detach_if_exported(const ExportKey& key, ExportTable& exports, ExportCallba
 
 void resume_unless_exported(const proto::VolumeInfo& target, ExportTable& exports,
                             ExportCallback callback) {
-  if (exports.has_export(get_export_key(target))) {
+  const ExportKey key = get_export_key(target);
+  if (exports.has_export(key) && !exports.has_provisional_export(key)) {
     callback(proto::ExportInfo());
   } else {
     exports.attach_export(target, make_resume_request(target), std::move(callback));

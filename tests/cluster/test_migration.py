@@ -281,6 +281,27 @@ def test_request_without_a_quorum_does_not_stall_a_shared_volume(start_cluster, 
     assert is_completed(source, cookie, TIMEOUT_SECONDS)
 
 
+def test_slow_read_completes_while_the_other_side_writes(start_cluster):
+    cluster = start_cluster(servers=3, gateways=2, disks=1, server_argument="--throttle-disks")
+    source = connect_nbd(cluster.create_and_attach_volume(2 * VOLUME_BYTES))
+    data = OLD_BLOCK * (VOLUME_BYTES // BLOCK_BYTES)
+    write_range(source, 0, data)
+    destination = connect_nbd(share_volume(cluster))
+    # The read takes over a second, and a handover waits 300 ms for one that does not advance.
+    for name in ("server-1", "server-2", "server-3"):
+        cluster.get_disk_paths(name)[0].with_suffix(".throttle").write_text(str(8 * MIB))
+    time.sleep(STALL_SECONDS)
+    buffer = bytearray(VOLUME_BYTES)
+    cookie = destination.aio_pread(buffer, 0)
+
+    def write_and_poll_read():
+        write_range(source, VOLUME_BYTES, NEW_BLOCK)
+        return is_completed(destination, cookie, 0.02)
+
+    wait_until(write_and_poll_read, "the read completes")
+    assert buffer == data
+
+
 def test_destination_that_has_only_read_writes_without_monitors(migration):
     cluster, _, destination_uri = migration
     destination = connect_nbd(destination_uri)

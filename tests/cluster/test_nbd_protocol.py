@@ -23,7 +23,16 @@ from dev_cluster import (
     wait_until,
 )
 from gateway_support import choose_tcp_address, get_socket_path, start_gateway
-from verified_load import connect_nbd, get_errno, is_completed, read_range, start_write, write_range
+from test_migration import close_connection
+from verified_load import (
+    connect_nbd,
+    get_errno,
+    is_completed,
+    read_range,
+    start_write,
+    wait_for_export,
+    write_range,
+)
 
 VOLUME_BYTES = 4 * GIB
 HOLE = nbd.STATE_HOLE | nbd.STATE_ZERO
@@ -284,3 +293,52 @@ def test_unusable_tcp_address_leaves_the_volume_detached(start_cluster):
     ]:
         assert expected_text in cluster.run_refused("volume", "attach", "disk", "--tcp", address)
     assert not cluster.query_json("volume", "info", "disk")["holder"]
+
+
+def test_gateway_accepts_connections_after_a_restart_without_a_commit_quorum(
+    start_cluster, signal_number
+):
+    cluster = start_cluster(servers=3)
+    uri = cluster.create_and_attach_volume(VOLUME_BYTES)
+    data = random.randbytes(BLOCK_BYTES)
+    write_range(connect_nbd(uri), 0, data)
+    cluster.kill_processes("server-1", "server-2")
+    cluster.kill_processes("gateway-1", signal_number=signal_number)
+    cluster.start_processes("gateway-1")
+    handle = wait_for_export(uri)
+    cookie = start_write(handle, BLOCK_BYTES, data)
+    assert not is_completed(handle, cookie, 1)
+    cluster.start_processes("server-1")
+    assert is_completed(handle, cookie, TIMEOUT_SECONDS)
+    assert read_range(handle, 0, 2 * BLOCK_BYTES) == 2 * data
+
+
+@pytest.mark.parametrize("is_orphaned", [False, True], ids=["open", "orphaned"])
+def test_discard_holds_only_the_chunks_without_a_quorum(start_cluster, is_orphaned):
+    cluster = start_cluster(servers=5, partitions=64, rebuild_delay="10m")
+    uri = cluster.create_and_attach_volume(32 * CHUNK_BYTES)
+    offsets = range(0, 32 * CHUNK_BYTES, CHUNK_BYTES)
+    servers = set(cluster.locate_replicas(0)[:2])
+    serving = [offset for offset in offsets if not servers <= set(cluster.locate_replicas(offset))]
+    discarder, handle = connect_nbd(uri), connect_nbd(uri)
+    old, new = b"o" * BLOCK_BYTES, b"n" * BLOCK_BYTES
+    for offset in offsets:
+        write_range(discarder, offset, old)
+    cluster.kill_processes(*servers)
+    cookie = discarder.aio_trim(32 * CHUNK_BYTES, 0)
+    assert not is_completed(discarder, cookie, 1)
+    if is_orphaned:
+        close_connection(discarder)
+    for offset in serving:
+        write_range(handle, offset, new)
+
+    cluster.start_processes(*servers)
+    if not is_orphaned:
+        assert is_completed(discarder, cookie, TIMEOUT_SECONDS)
+        assert all(read_range(handle, offset, BLOCK_BYTES) != old for offset in offsets)
+        return
+    write_range(handle, 0, new)
+    # A detach waits for the discard.
+    cluster.run_kobalt("volume", "detach", "disk")
+    handle = connect_nbd(cluster.attach_volume("disk"))
+    assert all(read_range(handle, offset, BLOCK_BYTES) == new for offset in [0, *serving])

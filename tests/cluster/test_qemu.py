@@ -1,5 +1,6 @@
 """The examples of docs/qemu.md, with a Linux guest that verifies its disk."""
 
+import concurrent.futures
 import contextlib
 import functools
 import json
@@ -186,3 +187,32 @@ def test_paused_vhost_user_guest_continues_after_a_gateway_restart(hosts):
     wait_until(lambda: not is_disconnected(), "QEMU has reconnected")
     qemu.run_command("cont")
     qemu.console.wait_for_rounds()
+
+
+def test_vhost_user_guest_that_is_not_running_keeps_its_connection_in_a_restart(hosts):
+    cluster = hosts.cluster
+    example = get_examples("vhost-user", "sh")[0].replace("4G", f"{guest.MEMORY_KIB}K")
+    source = hosts.start_example("gateway-1", example)
+    source.console.wait_for_rounds(1)
+    source.run_command("stop")
+    for command in ("cont", "query-status"):
+        cluster.stop_processes("gateway-1")
+        cluster.start_processes("gateway-1")
+        source.run_command(command)
+        source.console.wait_for_rounds()
+
+    destination = hosts.start_example(
+        "gateway-2",
+        example.replace("--protocol vhost-user", "--migrate").rstrip() + " -incoming defer",
+    )
+    source.run_command("stop")
+    start_migration(source, destination)
+    source.wait_for_migration("completed")
+    destination.wait_for_migration("completed")
+    cluster.stop_processes("gateway-2")
+    # QEMU answers only when it has started the device.
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        resumed = executor.submit(destination.run_command, "cont")
+        cluster.start_processes("gateway-2")
+        resumed.result()
+    destination.console.wait_for_rounds()

@@ -1,8 +1,10 @@
 """The role gateway: a hypervisor reaches only the volumes that an admin has attached to it."""
 
+import errno
 import json
 import shutil
 import struct
+import time
 
 import pytest
 from crc32c import crc32c as compute_crc32c
@@ -333,6 +335,20 @@ def test_io_needs_no_monitor(cluster):
     cluster.kill_processes("monitor-1", "server-2")
     load.fill_volume()
     load.verify_volume()
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["holder", "standby"])
+def test_requests_of_a_revoked_gateway_fail_after_its_lease(cluster, is_shared):
+    handle = connect_nbd(cluster.create_and_attach_volume(MIB))
+    write_range(handle, 0, OLD_BLOCK)
+    if is_shared:
+        destination = connect_nbd(cluster.attach_volume("disk", "--migrate", *SECOND_GATEWAY))
+        write_range(destination, 0, OLD_BLOCK)
+    cluster.run_kobalt("gateway", "revoke", "gateway-1")
+    # A lease lasts for 4 s at most.
+    time.sleep(5)
+    cluster.attach_volume("disk", "--force", *SECOND_GATEWAY)
+    assert get_errno(write_range, handle, 0, NEW_BLOCK) == errno.EIO
 
 
 def test_revocation_ends_one_credential_and_admits_its_replacement(cluster, tmp_path):

@@ -18,8 +18,11 @@ SOURCE_OPTIONS = ("--gateway", "gateway-1")
 DESTINATION_OPTIONS = ("--migrate", *SECOND_GATEWAY)
 
 
-def start_queue_with_write(path, block):
-    """Starts a queue that holds a write of `block` at offset 0. Returns whether that succeeds."""
+def start_queue_with_write(path, block, before_second_write=None):
+    """Starts a queue that holds a write of `block` at offset 0. Returns whether that succeeds.
+
+    With `before_second_write`, it then calls that function and submits the write again.
+    """
     with (
         os.fdopen(os.memfd_create("guest"), "r+b") as file,
         os.fdopen(os.eventfd(1, os.EFD_NONBLOCK), "rb") as kick,
@@ -46,6 +49,11 @@ def start_queue_with_write(path, block):
         )
         send_request(SET_QUEUE_KICK, bytes(8), kick.fileno())
         wait_until(lambda: memory[USED_ADDRESS + 2] == 1, "the write completes")
+        if before_second_write:
+            before_second_write()
+            memory[AVAILABLE_ADDRESS + 2] = 2
+            os.eventfd_write(kick.fileno(), 1)
+            wait_until(lambda: memory[USED_ADDRESS + 2] == 2, "the second write completes")
         return memory[STATUS_ADDRESS] == 0
 
 
@@ -56,7 +64,8 @@ def cluster(start_cluster):
     return cluster
 
 
-def test_source_of_a_migrated_guest_repeats_no_write(cluster):
+@pytest.mark.parametrize("has_destination_left", [False, True])
+def test_source_of_a_migrated_guest_repeats_no_write(cluster, has_destination_left):
     path = cluster.attach_volume("disk", "--protocol", "vhost-user", *SOURCE_OPTIONS)
     uri = cluster.attach_volume("disk", "--protocol", "nbd", *DESTINATION_OPTIONS)
     assert start_queue_with_write(path, OLD_BLOCK)
@@ -64,9 +73,35 @@ def test_source_of_a_migrated_guest_repeats_no_write(cluster):
     cluster.stop_processes("gateway-1")
     destination = connect_nbd(uri)
     write_range(destination, 0, NEW_BLOCK)
+    if has_destination_left:
+        destination.shutdown()
+        cluster.run_kobalt("volume", "detach", "disk", *SECOND_GATEWAY)
     cluster.start_processes("gateway-1")
     assert not start_queue_with_write(path, OLD_BLOCK)
+    if has_destination_left:
+        wait_until(
+            lambda: not cluster.query_json("volume", "info", "disk")["is_clean"],
+            "the source attaches",
+        )
+        assert not start_queue_with_write(path, OLD_BLOCK)
+        destination = connect_nbd(
+            cluster.attach_volume("disk", "--protocol", "nbd", *DESTINATION_OPTIONS)
+        )
     assert read_range(destination, 0, BLOCK_BYTES) == NEW_BLOCK
+
+
+def test_source_reconnects_after_a_cancelled_migration(cluster):
+    path = cluster.attach_volume("disk", "--protocol", "vhost-user", *SOURCE_OPTIONS)
+    uri = cluster.attach_volume("disk", "--protocol", "nbd", *DESTINATION_OPTIONS)
+
+    def cancel_migration():
+        read_range(connect_nbd(uri), 0, BLOCK_BYTES)
+        cluster.run_kobalt("volume", "detach", "disk", *SECOND_GATEWAY)
+
+    assert start_queue_with_write(path, OLD_BLOCK, cancel_migration)
+    cluster.kill_processes("gateway-1")
+    cluster.start_processes("gateway-1")
+    assert start_queue_with_write(path, NEW_BLOCK)
 
 
 def test_destination_runs_the_write_that_was_pending_at_the_switchover(cluster):

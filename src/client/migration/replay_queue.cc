@@ -22,6 +22,13 @@ Callback<T> ReplayQueue::make_completion(OperationIterator operation) {
     if (!result && result.error().code == ErrorCode::kFenced && fence_handler_()) {
       return;
     }
+    if (std::exchange(operation->needs_repetition, false) && result) {
+      operation->is_repeated = true;
+      operation->is_stalled = false;
+      waiting_.splice(waiting_.begin(), running_, operation);
+      progress_handler_();
+      return;
+    }
     Callback<T> callback = std::move(std::get<Callback<T>>(operation->callback));
     operation->data = {};
     free_.splice(free_.begin(), running_, operation);
@@ -63,7 +70,8 @@ bool ReplayQueue::start_waiting_operations(Volume& volume, bool may_write) {
 
 void ReplayQueue::interrupt_operations() {
   for (Operation& operation : running_) {
-    operation.is_interrupted = true;
+    ++operation.interruption_count;
+    operation.needs_repetition = false;
     operation.is_stalled = false;
   }
   waiting_.splice(waiting_.begin(), running_);
@@ -102,7 +110,7 @@ bool ReplayQueue::has_new_operations() const {
 
 bool ReplayQueue::has_interrupted_writes() const {
   return std::ranges::any_of(waiting_, [](const Operation& operation) {
-    return operation.is_write() && operation.is_interrupted;
+    return operation.is_write() && operation.is_interrupted();
   });
 }
 
@@ -110,14 +118,69 @@ bool ReplayQueue::has_waiting_writes() const {
   return std::ranges::any_of(waiting_, &Operation::is_write);
 }
 
+bool ReplayQueue::Operation::blocks_write(const Operation& write) const {
+  if (!is_write() || !has_overlap(get_range(), write.get_range())) {
+    return false;
+  }
+  if (kind == Kind::kWrite) {
+    return true;
+  }
+  // Zeros do not revert zeros, and no piece is written while an overlapping write has started.
+  if (write.kind == Kind::kDiscard || write.is_interrupted()) {
+    return false;
+  }
+  return is_repeated || is_interrupted() ||
+         std::ranges::any_of(running_pieces, [&](ByteRange piece) {
+           return has_overlap(piece, write.get_range());
+         });
+}
+
 bool ReplayQueue::overlaps_earlier_write(const Operation& operation,
                                          OperationList::const_iterator end) const {
-  const auto overlaps = [&](const Operation& other) {
-    return other.is_write() && has_overlap(ByteRange{other.offset_bytes, other.size_bytes},
-                                           ByteRange{operation.offset_bytes, operation.size_bytes});
-  };
+  const auto blocks = [&](const Operation& other) { return other.blocks_write(operation); };
   return operation.is_write() &&
-         (std::ranges::any_of(running_, overlaps) || std::any_of(waiting_.begin(), end, overlaps));
+         (std::ranges::any_of(running_, blocks) || std::any_of(waiting_.begin(), end, blocks) ||
+          (operation.kind == Kind::kDiscard && overlaps_started_write(operation.get_range())));
+}
+
+bool ReplayQueue::overlaps_started_write(ByteRange range) const {
+  const auto overlaps = [&](const Operation& other) {
+    return other.kind == Kind::kWrite && has_overlap(other.get_range(), range);
+  };
+  return std::ranges::any_of(running_, overlaps) ||
+         std::ranges::any_of(waiting_, [&](const Operation& other) {
+           return other.is_interrupted() && overlaps(other);
+         });
+}
+
+DiscardObserver ReplayQueue::make_discard_observer(OperationIterator operation) {
+  using Action = DiscardObserver::Action;
+  const auto begin_piece = [this, operation](ByteRange piece) {
+    if (operation->written_offsets.contains(piece.offset_bytes)) {
+      return Action::kSkip;
+    }
+    if (overlaps_started_write(piece)) {
+      operation->needs_repetition = true;
+      return Action::kSkip;
+    }
+    const DiscardObserver& observer = operation->discard_observer;
+    const Action action = observer.begin_piece ? observer.begin_piece(piece) : Action::kWrite;
+    if (action == Action::kWrite) {
+      operation->running_pieces.push_back(piece);
+    }
+    return action;
+  };
+  const auto end_piece = [this, operation](ByteRange piece) {
+    std::erase(operation->running_pieces, piece);
+    operation->written_offsets.insert(piece.offset_bytes);
+    if (!waiting_.empty()) {
+      progress_handler_();
+    }
+    if (operation->discard_observer.end_piece) {
+      operation->discard_observer.end_piece(piece);
+    }
+  };
+  return {begin_piece, end_piece};
 }
 
 void ReplayQueue::run_operation(Volume& volume, OperationList& source,
@@ -132,8 +195,8 @@ void ReplayQueue::run_operation(Volume& volume, OperationList& source,
       volume.write_data(operation->offset_bytes, operation->data, make_completion<void>(operation));
       break;
     case Kind::kDiscard:
-      volume.discard_range(operation->offset_bytes, operation->size_bytes,
-                           make_completion<void>(operation));
+      volume.discard_observed_range(operation->get_range(), make_discard_observer(operation),
+                                    make_completion<void>(operation));
       break;
     case Kind::kAllocation:
       volume.get_allocation(operation->offset_bytes, operation->size_bytes,

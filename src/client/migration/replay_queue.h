@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <cstdint>
 #include <list>
 #include <variant>
@@ -14,6 +16,10 @@ namespace kobalt {
 ///
 /// A write that starts again must not revert a later write of the same bytes. So a write
 /// waits until the earlier writes that it overlaps have completed.
+///
+/// A discard can cover many chunks, of which some may lack a quorum. On its first run it therefore
+/// holds only the writes that overlap a piece that it is writing. It skips a piece that a started
+/// write overlaps, and then runs again for the pieces that it has not written.
 class ReplayQueue {
  public:
   enum class Kind : std::uint8_t { kRead, kWrite, kDiscard, kAllocation, kDrain };
@@ -25,13 +31,24 @@ class ReplayQueue {
     Buffer data;
     std::variant<Callback<void>, Callback<Buffer>, Callback<std::vector<AllocationExtent>>>
         callback;
+    DiscardObserver discard_observer;
     /// Both may be empty.
     CancellationCheck cancellation_check;
     LivenessCheck liveness_check;
-    /// It was started on an earlier attachment.
-    bool is_interrupted = false;
+    /// On how many earlier attachments it was started.
+    std::uint32_t interruption_count = 0;
     bool is_stalled = false;
+    /// The pieces of a discard that are being written, and the offsets of those that have been.
+    std::vector<ByteRange> running_pieces;
+    absl::btree_set<std::uint64_t> written_offsets;
+    /// The present run of a discard has skipped a piece that it must still write.
+    bool needs_repetition = false;
+    bool is_repeated = false;
 
+    [[nodiscard]] ByteRange get_range() const { return {offset_bytes, size_bytes}; }
+    [[nodiscard]] bool is_interrupted() const { return interruption_count > 0; }
+    /// Whether `write` must wait for this operation, which is earlier.
+    [[nodiscard]] bool blocks_write(const Operation& write) const;
     [[nodiscard]] bool is_write() const { return kind == Kind::kWrite || kind == Kind::kDiscard; }
     [[nodiscard]] bool is_cancelled() const { return cancellation_check && cancellation_check(); }
     [[nodiscard]] bool confirm_liveness() const { return !liveness_check || liveness_check(); }
@@ -59,6 +76,7 @@ class ReplayQueue {
   /// Marks the running writes for has_stalled_writes.
   void mark_writes_stalled();
 
+  [[nodiscard]] const std::list<Operation>& get_running_operations() const { return running_; }
   [[nodiscard]] bool has_running_operations() const { return !running_.empty(); }
   /// Whether a write that was marked is still running and not cancelled.
   [[nodiscard]] bool has_stalled_writes() const;
@@ -77,6 +95,9 @@ class ReplayQueue {
   /// Whether `operation` is a write that overlaps a running one, or one that waits before `end`.
   [[nodiscard]] bool overlaps_earlier_write(const Operation& operation,
                                             OperationList::const_iterator end) const;
+  /// Whether a write of data that has started and not completed overlaps `range`.
+  [[nodiscard]] bool overlaps_started_write(ByteRange range) const;
+  [[nodiscard]] DiscardObserver make_discard_observer(OperationIterator operation);
   void run_operation(Volume& volume, OperationList& source, OperationIterator operation);
   template <typename T>
   Callback<T> make_completion(OperationIterator operation);

@@ -19,11 +19,15 @@ constexpr Duration kMinHoldDuration = std::chrono::milliseconds(10);
 constexpr Duration kYieldTimeout = std::chrono::milliseconds(500);
 /// Operations that cannot complete would otherwise take the volume from the other client at once.
 constexpr Duration kReplayDelay = std::chrono::seconds(2);
+/// Limits the timeout for a slow read to 64 times kHandOverStallTimeout.
+constexpr std::uint32_t kMaxTimeoutDoublingCount = 6;
 /// The monitors answer a watch four times in this time. Without them nobody can attach again.
 constexpr Duration kMaxContactAge = std::chrono::seconds(1);
 constexpr Duration kLivenessPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kWatchTimeout = std::chrono::seconds(5);
 constexpr Duration kWatchRetryDelay = std::chrono::milliseconds(100);
+/// Corrupted handshakes can look like a denial, but not for this long.
+constexpr Duration kDenialTimeout = std::chrono::seconds(2);
 constexpr Duration kLeaveTimeout = std::chrono::seconds(10);
 
 }  // namespace
@@ -69,9 +73,10 @@ void SharedVolume::write_data(std::uint64_t offset_bytes, Buffer data, Callback<
   submit_operation({Kind::kWrite, offset_bytes, size_bytes, std::move(data), std::move(callback)});
 }
 
-void SharedVolume::discard_range(std::uint64_t offset_bytes, std::uint64_t size_bytes,
-                                 Callback<void> callback) {
-  submit_operation({Kind::kDiscard, offset_bytes, size_bytes, {}, std::move(callback)});
+void SharedVolume::discard_observed_range(ByteRange range, const DiscardObserver& observer,
+                                          Callback<void> callback) {
+  submit_operation(
+      {Kind::kDiscard, range.offset_bytes, range.size_bytes, {}, std::move(callback), observer});
 }
 
 void SharedVolume::get_allocation(std::uint64_t offset_bytes, std::uint64_t size_bytes,
@@ -84,6 +89,11 @@ void SharedVolume::submit_cancellable(CancellationCheck&& is_cancelled, Liveness
   cancellation_check_ = std::move(is_cancelled);
   liveness_check_ = std::move(is_alive);
   submit();
+}
+
+void SharedVolume::set_attach_paused(bool is_paused) {
+  is_attach_paused_ = is_paused;
+  schedule_step();
 }
 
 void SharedVolume::drain_replication(Callback<void> callback) {
@@ -196,6 +206,20 @@ bool SharedVolume::should_hand_over() const {
          now - contact_time_ < kMaxContactAge && !operations_.has_stalled_writes();
 }
 
+Duration SharedVolume::get_drain_timeout() const {
+  std::uint32_t doubling_count = 0;
+  for (const ReplayQueue::Operation& operation : operations_.get_running_operations()) {
+    // A slow read needs a longer timeout to complete. One without a quorum would only stall both
+    // sides.
+    if (!operation.is_write() && operation.interruption_count > doubling_count &&
+        attachment_->has_responsive_quorums(operation.get_range())) {
+      doubling_count = operation.interruption_count;
+    }
+  }
+  return std::max(drain_timeout_, kHandOverStallTimeout *
+                                      (1 << std::min(doubling_count, kMaxTimeoutDoublingCount)));
+}
+
 void SharedVolume::continue_drain() {
   const TimePoint now = attacher_.get_loop().get_time();
   // The volume's limits hold across handovers, because no attachment leaves a debt to the next.
@@ -204,8 +228,8 @@ void SharedVolume::continue_drain() {
   const bool is_busy = operations_.has_running_operations();
   // An interrupted read starts again from its first byte, so a slow one would never complete.
   const TimePoint progress_time = std::max(paid_time, attachment_->get_read_progress_time());
-  if (const TimePoint deadline = is_busy ? progress_time + drain_timeout_ : paid_time;
-      now < deadline) {
+  const Duration timeout = get_drain_timeout();
+  if (const TimePoint deadline = is_busy ? progress_time + timeout : paid_time; now < deadline) {
     operations_.notify_when_idle();
     drain_timer_.start(deadline - now, [this] { schedule_step(); });
     return;
@@ -218,7 +242,7 @@ void SharedVolume::continue_drain() {
     return;
   }
   if (is_busy) {
-    replay_timer_.start(kReplayDelay, [this] { schedule_step(); });
+    replay_timer_.start(std::max(kReplayDelay, timeout), [this] { schedule_step(); });
   }
   hand_over();
 }
@@ -263,7 +287,7 @@ proto::SharingRequest SharedVolume::build_leave_request() const {
 }
 
 bool SharedVolume::should_attach() const {
-  if (has_requested_handover_ || yield_timer_.is_pending()) {
+  if (is_attach_paused_ || has_requested_handover_ || yield_timer_.is_pending()) {
     return false;
   }
   if (volume_.holder() == attacher_.get_holder_name()) {
@@ -413,8 +437,23 @@ void SharedVolume::send_watch() {
       watch_.emplace().guard(std::bind_front(&SharedVolume::handle_watch_reply, this)));
 }
 
+// A client whose credential is revoked never gets another attachment.
+void SharedVolume::handle_watch_denial(const Error& error) {
+  const TimePoint now = attacher_.get_loop().get_time();
+  denial_start_time_ = denial_start_time_.value_or(now);
+  if (now - *denial_start_time_ >= kDenialTimeout && (!attachment_ || attachment_->is_fenced())) {
+    final_error_ = {ErrorCode::kFenced, fmt::format("volume '{}' cannot be attached again: {}",
+                                                    volume_.name(), error.message)};
+  }
+}
+
 void SharedVolume::handle_watch_reply(Result<proto::WatchVolumeReply> reply) {
   watch_.reset();
+  if (get_error_code(reply) == ErrorCode::kPermissionDenied) {
+    handle_watch_denial(reply.error());
+  } else {
+    denial_start_time_.reset();
+  }
   if (!reply && reply.error().code != ErrorCode::kNotFound) {
     watch_retry_timer_.start(kWatchRetryDelay, [this] { schedule_step(); });
     return;

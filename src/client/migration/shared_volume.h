@@ -29,19 +29,28 @@ class SharedVolume final : public Volume {
   /// That of the present attachment, or else the latest one known.
   [[nodiscard]] Generation get_generation() const override;
   [[nodiscard]] bool is_fenced() const override;
+  [[nodiscard]] bool is_writer() const override {
+    return volume_.writer() == attacher_.get_holder_name();
+  }
   [[nodiscard]] bool has_other_writer_since(Generation generation) const override {
-    return is_shared() && !is_writer() && volume_.writer_generation() > generation;
+    return (is_writer() ? volume_.previous_writer_generation() : volume_.writer_generation()) >
+           generation;
   }
 
   void read_data(std::uint64_t offset_bytes, std::uint32_t size_bytes,
                  Callback<Buffer> callback) override;
   void write_data(std::uint64_t offset_bytes, Buffer data, Callback<void> callback) override;
   void discard_range(std::uint64_t offset_bytes, std::uint64_t size_bytes,
-                     Callback<void> callback) override;
+                     Callback<void> callback) override {
+    discard_observed_range({offset_bytes, size_bytes}, {}, std::move(callback));
+  }
+  void discard_observed_range(ByteRange range, const DiscardObserver& observer,
+                              Callback<void> callback) override;
   void get_allocation(std::uint64_t offset_bytes, std::uint64_t size_bytes,
                       Callback<std::vector<AllocationExtent>> callback) override;
   void submit_cancellable(CancellationCheck&& is_cancelled, LivenessCheck&& is_alive,
                           absl::FunctionRef<void()> submit) override;
+  void set_attach_paused(bool is_paused) override;
   void drain_replication(Callback<void> callback) override;
   void detach_volume(Callback<void> callback) override;
   void suspend_volume(Callback<void> callback) override;
@@ -77,6 +86,8 @@ class SharedVolume final : public Volume {
                         const proto::VolumeInfo& volume);
   [[nodiscard]] bool should_hand_over() const;
   void continue_drain();
+  /// Returns how long a handover waits for running operations that do not advance.
+  [[nodiscard]] Duration get_drain_timeout() const;
   void hand_over();
   void record_fence(const proto::SharingRequest& request);
   [[nodiscard]] proto::SharingRequest build_leave_request() const;
@@ -90,6 +101,7 @@ class SharedVolume final : public Volume {
   void apply_settings(const proto::VolumeInfo& volume);
   void grow_volume(std::uint64_t size_bytes);
   void send_watch();
+  void handle_watch_denial(const Error& error);
   void handle_watch_reply(Result<proto::WatchVolumeReply> reply);
 
   [[nodiscard]] bool is_shared() const { return !volume_.standby().empty(); }
@@ -98,7 +110,6 @@ class SharedVolume final : public Volume {
   [[nodiscard]] bool is_fence_unresolved() const {
     return !is_shared() && attachment_ && attachment_->is_fenced_without_lease();
   }
-  [[nodiscard]] bool is_writer() const { return volume_.writer() == attacher_.get_holder_name(); }
 
   Attacher& attacher_;
   /// What the monitors last reported.
@@ -119,7 +130,10 @@ class SharedVolume final : public Volume {
   std::optional<Lifetime> watch_;
   /// When the monitors last sent `volume_`.
   TimePoint contact_time_;
+  /// Since when the monitors have denied every watch.
+  std::optional<TimePoint> denial_start_time_;
   bool can_take_over_ = false;
+  bool is_attach_paused_ = false;
   /// Limits the requests for a handover to one per reply to a watch.
   bool has_requested_handover_ = false;
 

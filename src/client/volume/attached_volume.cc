@@ -1,6 +1,7 @@
 #include "client/volume/attached_volume.h"
 
 #include "base/mutation.h"
+#include "client/volume/chunk_search.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -156,24 +157,25 @@ void AttachedVolume::write_data(std::uint64_t offset_bytes, Buffer data, Callbac
   }
 }
 
-void AttachedVolume::discard_range(std::uint64_t offset_bytes, std::uint64_t size_bytes,
-                                   Callback<void> callback) {
+void AttachedVolume::discard_observed_range(ByteRange range, const DiscardObserver& observer,
+                                            Callback<void> callback) {
   if (attachment_.get_barrier().is_holding()) {
     attachment_.get_barrier().hold_write([=, this, callback = std::move(callback)]() mutable {
-      discard_range(offset_bytes, size_bytes, std::move(callback));
+      discard_observed_range(range, observer, std::move(callback));
     });
     return;
   }
-  const ByteRange range{offset_bytes, size_bytes};
   if (accept_operation(Access::kWrite, range, size_bytes_, callback)) {
-    discarder_.discard_range(range, [this, start_time = attachment_.get_loop().get_time(),
-                                     interval_index = meter_.begin_request(),
-                                     callback = std::move(callback)](Result<void> result) mutable {
-      meter_.end_request(interval_index);
-      meter_.record_operation(Direction::kWrite, 0, admission_.exclude_limit_delay(start_time),
-                              result.has_value());
-      complete_operation(Access::kWrite, callback, std::move(result));
-    });
+    discarder_.discard_range(range, observer,
+                             [this, start_time = attachment_.get_loop().get_time(),
+                              interval_index = meter_.begin_request(),
+                              callback = std::move(callback)](Result<void> result) mutable {
+                               meter_.end_request(interval_index);
+                               meter_.record_operation(Direction::kWrite, 0,
+                                                       admission_.exclude_limit_delay(start_time),
+                                                       result.has_value());
+                               complete_operation(Access::kWrite, callback, std::move(result));
+                             });
   }
 }
 
@@ -186,6 +188,19 @@ void AttachedVolume::get_allocation(std::uint64_t offset_bytes, std::uint64_t si
       complete_operation(Access::kRead, callback, std::move(extents));
     });
   }
+}
+
+bool AttachedVolume::has_responsive_quorums(ByteRange range) {
+  const ChunkStates& chunks = attachment_.get_chunks();
+  const ChunkRange indexes = get_chunk_range(range);
+  for (ChunkIndex count = 0; count < indexes.get_count(); ++count) {
+    const ReplicaSet members = chunks.locate_chunk(indexes.first_chunk + count);
+    if (!members.has_quorum(
+            chunks.cluster.select_responsive(members, attachment_.get_loop().get_time()))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void AttachedVolume::drain_replication(Callback<void> callback) {

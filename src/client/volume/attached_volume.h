@@ -36,7 +36,11 @@ class AttachedVolume final : public Volume {
                  Callback<Buffer> callback) override;
   void write_data(std::uint64_t offset_bytes, Buffer data, Callback<void> callback) override;
   void discard_range(std::uint64_t offset_bytes, std::uint64_t size_bytes,
-                     Callback<void> callback) override;
+                     Callback<void> callback) override {
+    discard_observed_range({offset_bytes, size_bytes}, {}, std::move(callback));
+  }
+  void discard_observed_range(ByteRange range, const DiscardObserver& observer,
+                              Callback<void> callback) override;
   void get_allocation(std::uint64_t offset_bytes, std::uint64_t size_bytes,
                       Callback<std::vector<AllocationExtent>> callback) override;
   void drain_replication(Callback<void> callback) override;
@@ -57,6 +61,8 @@ class AttachedVolume final : public Volume {
   [[nodiscard]] TimePoint get_read_progress_time() const {
     return transfer_.get_read_progress_time();
   }
+  /// Returns whether a quorum of each chunk of `range` is responsive, however slow it is.
+  [[nodiscard]] bool has_responsive_quorums(ByteRange range);
   void set_fence_handler(Task handler) { attachment_.set_fence_handler(std::move(handler)); }
   void set_settings_handler(Attachment::SettingsHandler handler) {
     settings_handler_ = std::move(handler);

@@ -28,26 +28,30 @@ bool has_data(const ChunkFragment& versions) {
 
 }  // namespace
 
-void Discarder::discard_range(ByteRange range, Callback<void> callback) {
+void Discarder::discard_range(ByteRange range, const DiscardObserver& observer,
+                              Callback<void> callback) {
   process_pieces(range, select_listing_range, kMaxConcurrentListingCount,
-                 std::bind_front(&Discarder::discard_listed_chunks, this), std::move(callback));
+                 std::bind_front(&Discarder::discard_listed_chunks, this, observer),
+                 std::move(callback));
 }
 
-void Discarder::discard_listed_chunks(ByteRange range, Callback<void> callback) {
+void Discarder::discard_listed_chunks(const DiscardObserver& observer, ByteRange range,
+                                      Callback<void> callback) {
   find_nonempty_chunks(
       blocks_, admission_, range, kMaxUnlistedChunkCount,
-      [this, range,
+      [this, observer, range,
        callback = std::move(callback)](Result<std::vector<ChunkIndex>> chunk_indexes) mutable {
-        chunk_indexes
-            ? process_chunks(admission_, range, std::move(*chunk_indexes),
-                             std::bind_front(&Discarder::discard_piece, this), std::move(callback))
-            : callback(forward_error(chunk_indexes));
+        chunk_indexes ? process_chunks(admission_, range, std::move(*chunk_indexes),
+                                       std::bind_front(&Discarder::discard_piece, this, observer),
+                                       std::move(callback))
+                      : callback(forward_error(chunk_indexes));
       });
 }
 
-void Discarder::discard_piece(ByteRange piece, Callback<void> callback) {
+void Discarder::discard_piece(const DiscardObserver& observer, ByteRange piece,
+                              Callback<void> callback) {
   if (piece.size_bytes < kBlockBytes) {
-    writer_.write_piece(piece, {}, std::move(callback));
+    write_piece(observer, piece, std::move(callback));
     return;
   }
   struct Decision {
@@ -63,22 +67,45 @@ void Discarder::discard_piece(ByteRange piece, Callback<void> callback) {
   // A write needs only a quorum, whereas the read may also have to wait for a reconciliation.
   decision->timer.start(std::max(kMaxHedgeDelay + kMaxPollInterval,
                                  attachment.get_chunks().load.large_read_delay.get_delay()),
-                        [this, piece, &completion = decision->callback] {
-                          writer_.write_piece(piece, {}, std::move(completion));
+                        [this, observer, piece, &completion = decision->callback] {
+                          write_piece(observer, piece, std::move(completion));
                         });
-  blocks_.read_blocks(
-      {piece.get_chunk_index(), piece.get_blocks(), ReadContent::kVersionsOnly},
-      [this, piece, decision = std::move(decision)](const Result<ChunkFragment>& versions) {
-        if (!decision->timer.is_pending()) {
-          return;
-        }
-        decision->timer.cancel();
-        if (versions && !has_data(*versions)) {
-          decision->callback({});
-        } else {
-          writer_.write_piece(piece, {}, std::move(decision->callback));
-        }
-      });
+  blocks_.read_blocks({piece.get_chunk_index(), piece.get_blocks(), ReadContent::kVersionsOnly},
+                      [this, observer, piece,
+                       decision = std::move(decision)](const Result<ChunkFragment>& versions) {
+                        if (!decision->timer.is_pending()) {
+                          return;
+                        }
+                        decision->timer.cancel();
+                        if (versions && !has_data(*versions)) {
+                          decision->callback({});
+                        } else {
+                          write_piece(observer, piece, std::move(decision->callback));
+                        }
+                      });
+}
+
+void Discarder::write_piece(const DiscardObserver& observer, ByteRange piece,
+                            Callback<void> callback) {
+  using Action = DiscardObserver::Action;
+  if (!observer.begin_piece) {
+    writer_.write_piece(piece, {}, std::move(callback));
+  } else if (const Action action = observer.begin_piece(piece); action == Action::kWrite) {
+    writer_.write_piece(
+        piece, {}, [observer, piece, callback = std::move(callback)](Result<void> result) mutable {
+          if (result) {
+            observer.end_piece(piece);
+          }
+          callback(std::move(result));
+        });
+  } else {
+    blocks_.get_attachment().get_loop().defer_task(
+        lifetime_.guard([action, callback = std::move(callback)]() mutable {
+          callback(action == Action::kSkip
+                       ? Result<void>()
+                       : make_error(ErrorCode::kFailedPrecondition, "the discard was abandoned"));
+        }));
+  }
 }
 
 }  // namespace kobalt

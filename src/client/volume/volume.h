@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/byte_range.h"
+#include "base/check.h"
 #include "base/result.h"
 #include "base/types.h"
 
@@ -27,6 +29,17 @@ using CancellationCheck = std::function<bool()>;
 /// Returns whether the submitter of a write is known to have existed after the present attachment
 /// started. It is polled until it holds.
 using LivenessCheck = std::function<bool()>;
+
+/// Tells which pieces of a discard are being written. A range is always divided into the same
+/// pieces. Both functions may be empty.
+struct DiscardObserver {
+  enum class Action : std::uint8_t { kWrite, kSkip, kAbandon };
+
+  /// Runs before `piece` would be written. kAbandon fails the discard with kFailedPrecondition.
+  std::function<Action(ByteRange piece)> begin_piece;
+  /// Runs when that write has succeeded.
+  std::function<void(ByteRange piece)> end_piece;
+};
 
 /// The block interface: one attachment of a volume, with its origins, limits and migration beneath.
 /// Offsets and sizes are multiples of 512 bytes, unless ClientTuning::allows_unaligned_io.
@@ -51,7 +64,9 @@ class Volume {
   /// fenced by its deletion.
   [[nodiscard]] virtual bool is_read_only() const { return get_generation() == 0; }
   [[nodiscard]] virtual bool is_fenced() const = 0;
-  /// Whether the other side of a migration is the writer, and became so after `generation`.
+  /// False while the other side of a migration has had the right to write more recently.
+  [[nodiscard]] virtual bool is_writer() const { return true; }
+  /// Whether another client became the writer after `generation`, even if it no longer is.
   [[nodiscard]] virtual bool has_other_writer_since(Generation /*generation*/) const {
     return false;
   }
@@ -68,6 +83,14 @@ class Volume {
   virtual void discard_range(std::uint64_t offset_bytes, std::uint64_t size_bytes,
                              Callback<void> callback) = 0;
 
+  /// Like discard_range.
+  virtual void discard_observed_range(ByteRange range, const DiscardObserver& observer,
+                                      Callback<void> callback) {
+    KOBALT_CHECK(!observer.begin_piece ||
+                 observer.begin_piece(range) == DiscardObserver::Action::kWrite);
+    discard_range(range.offset_bytes, range.size_bytes, std::move(callback));
+  }
+
   /// Returns consecutive extents from `offset_bytes` that cover a nonempty prefix of the range.
   virtual void get_allocation(std::uint64_t offset_bytes, std::uint64_t size_bytes,
                               Callback<std::vector<AllocationExtent>> callback) = 0;
@@ -79,6 +102,9 @@ class Volume {
                                   LivenessCheck&& /*is_alive*/, absl::FunctionRef<void()> submit) {
     submit();
   }
+
+  /// While paused, a volume without an attachment requests none, and its operations wait.
+  virtual void set_attach_paused(bool /*is_paused*/) {}
 
   /// Completes when the writes completed so far have reached, or were skipped on, every replica.
   virtual void drain_replication(Callback<void> callback) = 0;

@@ -33,6 +33,11 @@ void Executor::submit_request(RequestSource& source, const GuestRequest& request
   }
   const auto operation = free_operations_.begin();
   *operation = {.source = &source, .request = request, .payload = std::move(payload)};
+  for (Operation& orphan : orphans_) {
+    orphan.is_superseded |=
+        has_overlap(ByteRange{orphan.request.offset_bytes, orphan.request.size_bytes},
+                    ByteRange{request.offset_bytes, request.size_bytes});
+  }
   if (overlaps_orphaned_write(request)) {
     held_operations_.splice(held_operations_.end(), free_operations_, operation);
     return;
@@ -129,11 +134,26 @@ void Executor::start_operation(OperationIterator operation) {
       volume_.get_allocation(request.offset_bytes, request.size_bytes,
                              make_completion<std::vector<AllocationExtent>>(operation));
     } else {
-      operation->pending_ranges.push_back({request.offset_bytes, request.size_bytes});
-      volume_.discard_range(request.offset_bytes, request.size_bytes,
-                            make_completion<void>(operation));
+      volume_.discard_observed_range({request.offset_bytes, request.size_bytes},
+                                     make_discard_observer(operation),
+                                     make_completion<void>(operation));
     }
   });
+}
+
+DiscardObserver Executor::make_discard_observer(OperationIterator operation) {
+  const auto begin_piece = [operation](ByteRange piece) {
+    if (operation->is_superseded) {
+      return DiscardObserver::Action::kAbandon;
+    }
+    operation->pending_ranges.push_back(piece);
+    return DiscardObserver::Action::kWrite;
+  };
+  const auto end_piece = [this, operation](ByteRange piece) {
+    operation->pending_ranges.erase(std::ranges::find(operation->pending_ranges, piece));
+    start_held_operations();
+  };
+  return {begin_piece, end_piece};
 }
 
 void Executor::write_next_zeros(OperationIterator operation) {

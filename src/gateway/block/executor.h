@@ -65,6 +65,7 @@ class RequestSource {
 /// A write cannot be cancelled, so it may outlive its connection as an *orphan*. A client that
 /// reconnects cannot know when an orphan ends. Therefore a request that overlaps an orphaned write
 /// is held until that write has completed in the overlapped chunks, and other requests proceed.
+/// An orphaned discard that such a request overlaps starts no further piece.
 class Executor {
  public:
   /// `volume` must run no callback after this object is destroyed. `memory_pool` outlives it.
@@ -96,11 +97,12 @@ class Executor {
     Buffer payload;
     /// The progress of kWriteZeros.
     std::uint32_t zeroed_bytes = 0;
-    /// The parts of a mutation that the volume is still writing, each within one chunk unless the
-    /// mutation is a discard.
+    /// The parts of a mutation that the volume is still writing, each within one chunk.
     absl::InlinedVector<ByteRange, 2> pending_ranges;
     /// The first failure of one of those parts.
     std::optional<Error> error;
+    /// An orphaned discard that a later request overlaps.
+    bool is_superseded = false;
   };
   using OperationList = std::list<Operation>;
   using OperationIterator = OperationList::iterator;
@@ -108,6 +110,7 @@ class Executor {
   [[nodiscard]] bool overlaps_orphaned_write(const GuestRequest& request) const;
   void start_operation(OperationIterator operation);
   void submit_cancellable(OperationIterator operation, absl::FunctionRef<void()> submit);
+  [[nodiscard]] DiscardObserver make_discard_observer(OperationIterator operation);
   void write_next_zeros(OperationIterator operation);
   /// Writes `data` at `offset_bytes`, in one part per chunk.
   void write_parts(OperationIterator operation, std::uint64_t offset_bytes, const Buffer& data);

@@ -90,6 +90,16 @@ std::optional<Generation> ClientLedger::record_guest_start(const proto::ClientId
   return std::nullopt;
 }
 
+bool ClientLedger::advance_guest_generation(const proto::ClientId& client, Generation generation) {
+  proto::ProcessRecord* record = find_record(client.process());
+  if (record == nullptr || !record->has_guest_start_generation() ||
+      record->guest_start_generation() >= generation) {
+    return false;
+  }
+  record->set_guest_start_generation(generation);
+  return true;
+}
+
 void ClientLedger::release_client(const proto::ClientId& client) {
   proto::ClientRecords& clients = *state_.mutable_clients();
   if (!client.has_process()) {

@@ -27,6 +27,8 @@ class ClientLedger {
   /// See ClientGate. `generation` is the volume's present one.
   std::optional<Generation> record_guest_start(const proto::ClientId& client,
                                                Generation generation);
+  /// Replaces the generation that record_guest_start has recorded. Returns whether it has changed.
+  bool advance_guest_generation(const proto::ClientId& client, Generation generation);
   /// An admitted client has ended one connection explicitly.
   void release_client(const proto::ClientId& client);
 

@@ -100,6 +100,12 @@ std::optional<Generation> Export::record_guest_start(const proto::ClientId& clie
   return first_generation;
 }
 
+void Export::record_guest_request(const proto::ClientId& client) {
+  if (ledger_.advance_guest_generation(client, volume_->get_generation())) {
+    save_clients();
+  }
+}
+
 void Export::save_clients() {
   if (const Result<void> saved = host_.save_export(state_); !saved) {
     spdlog::warn("volume {}: {}", state_.name(), saved.error().message);

@@ -22,6 +22,13 @@ class Export final : private ClientGate {
   /// Takes all but the clients from `state`, which is of the same session.
   void update_state(proto::LocalExport state);
 
+  /// A provisional export accepts connections before the monitors have opened it. Its requests
+  /// wait.
+  void set_provisional(bool is_provisional) {
+    is_provisional_ = is_provisional;
+    volume_->set_attach_paused(is_provisional);
+  }
+
   /// Stops serving for good, and returns who may still have the address.
   proto::ClientReport stop_serving();
   /// Stops serving until the next gateway process.
@@ -32,6 +39,7 @@ class Export final : private ClientGate {
 
   [[nodiscard]] Volume& get_volume() const { return *volume_; }
   [[nodiscard]] const proto::LocalExport& get_state() const { return state_; }
+  [[nodiscard]] bool is_provisional() const { return is_provisional_; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   [[nodiscard]] bool is_serving() const { return !is_stopped_ && !volume_->is_fenced(); }
   [[nodiscard]] proto::ExportInfo describe_export() const;
@@ -40,6 +48,7 @@ class Export final : private ClientGate {
   [[nodiscard]] bool admit_client(const proto::ClientId& client) override;
   void release_client(const proto::ClientId& client) override;
   std::optional<Generation> record_guest_start(const proto::ClientId& client) override;
+  void record_guest_request(const proto::ClientId& client) override;
   void save_clients();
   [[nodiscard]] std::string get_legacy_socket_path() const;
   [[nodiscard]] std::string format_address() const;
@@ -51,6 +60,7 @@ class Export final : private ClientGate {
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<ExportServer> server_;
   bool is_stopped_ = false;
+  bool is_provisional_ = false;
 };
 
 }  // namespace kobalt

@@ -19,10 +19,12 @@ class ClientGate {
   /// An admitted client has declared that it will not use the connection or open it again.
   virtual void release_client(const proto::ClientId& client) = 0;
   /// An admitted client is about to start a queue in its guest's memory. If it has done so on an
-  /// earlier connection, returns the volume's generation at the first time.
+  /// earlier connection, returns the last generation in which that guest is known to have run here.
   virtual std::optional<Generation> record_guest_start(const proto::ClientId& /*client*/) {
     return std::nullopt;
   }
+  /// That guest has a request running, and has not migrated away. This gateway is the writer.
+  virtual void record_guest_request(const proto::ClientId& /*client*/) {}
 };
 
 /// The listeners and the connections of one export. Destruction closes them all.

@@ -14,6 +14,8 @@ namespace kobalt {
 namespace {
 
 constexpr Duration kTcpRetryDelay = std::chrono::milliseconds(500);
+/// Opening an export takes longer if the monitors lack a commit quorum.
+constexpr Duration kProvisionalExportDelay = std::chrono::milliseconds(250);
 
 ClientOptions add_identity(ClientOptions client_options, const GatewayOptions& options) {
   client_options.monitor_addresses = options.monitor_addresses;
@@ -161,9 +163,18 @@ void ExportTable::open_volume_export(Attach attach) {
   if (attach.resumed && attach.resumed->access_token() == 0) {
     request.set_legacy_tcp_address(attach.resumed->record().tcp_address());
   }
+  std::unique_ptr<Timer> timer = schedule_provisional_export(attach);
   monitors_.call_method(
       kOpenExport, request, kGatewayRequestTimeout,
-      [this, attach = std::move(attach)](Result<proto::OpenExportReply> grant) mutable {
+      [this, attach = std::move(attach),
+       timer = std::move(timer)](Result<proto::OpenExportReply> grant) mutable {
+        timer.reset();
+        const std::optional<ErrorCode> code = get_error_code(grant);
+        const bool is_refused = code == ErrorCode::kNotFound ||
+                                code == ErrorCode::kFailedPrecondition || code == ErrorCode::kInUse;
+        if (is_refused && has_provisional_export(attach.key) && !is_suspended_) {
+          exports_.erase(attach.key);
+        }
         if (get_error_code(grant) == ErrorCode::kUnsupported) {
           grant = proto::OpenExportReply();
           *grant->mutable_volume() = attach.target;
@@ -175,6 +186,23 @@ void ExportTable::open_volume_export(Attach attach) {
         attach.callback(state ? serve_export(attach, *state, grant->was_opened() && !attach.volume)
                               : forward_error(state));
       });
+}
+
+std::unique_ptr<Timer> ExportTable::schedule_provisional_export(const Attach& attach) {
+  if (attach.request.mode() != proto::ATTACH_RESUME || has_export(attach.key) || !attach.resumed ||
+      attach.resumed->access_token() == 0 ||
+      attach.resumed->record().gateway().lock_id() != options_.identity.lock_id()) {
+    return nullptr;
+  }
+  auto timer = std::make_unique<Timer>(context_.loop);
+  timer->start(kProvisionalExportDelay,
+               [this, resume = Attach{attach.key, attach.target, attach.request},
+                state = *attach.resumed]() mutable {
+                 if (serve_export(resume, std::move(state), true)) {
+                   exports_.at(resume.key)->set_provisional(true);
+                 }
+               });
+  return timer;
 }
 
 void ExportTable::open_snapshot_export(Attach attach) {
@@ -203,6 +231,7 @@ Result<proto::ExportInfo> ExportTable::serve_export(Attach& attach, proto::Local
       entry == nullptr || attach.volume != nullptr || !is_same_session(entry->get_state(), state);
   if (!is_new) {
     entry->update_state(std::move(state));
+    entry->set_provisional(false);
   } else if (attach.key.snapshot_layer && !attach.volume) {
     return make_error(ErrorCode::kNotFound, "snapshot '{}' was deleted", state.name());
   } else {
@@ -272,6 +301,8 @@ void ExportTable::detach_export(const ExportKey& key, Callback<void> callback) {
 }
 
 void ExportTable::detach_volume(const ExportKey& key, Callback<void> callback) {
+  // The export has no connection left, and the detach may need an attachment.
+  exports_.at(key)->get_volume().set_attach_paused(false);
   exports_.at(key)->get_volume().detach_volume(
       [this, key, callback = std::move(callback)](Result<void> result) mutable {
         // Removing the export may destroy this closure.

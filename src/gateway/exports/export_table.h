@@ -33,6 +33,10 @@ class ExportTable {
   void suspend_exports(Task completion);
 
   [[nodiscard]] bool has_export(const ExportKey& key) const { return exports_.contains(key); }
+  /// See Export::set_provisional.
+  [[nodiscard]] bool has_provisional_export(const ExportKey& key) const {
+    return has_export(key) && exports_.at(key)->is_provisional();
+  }
   [[nodiscard]] std::optional<proto::ExportInfo> describe_export(const ExportKey& key) const;
   [[nodiscard]] std::vector<proto::ExportInfo> list_exports() const;
   [[nodiscard]] ClientStatistics collect_statistics() const { return client_.collect_statistics(); }
@@ -55,6 +59,8 @@ class ExportTable {
   [[nodiscard]] proto::ExportSettings build_settings(const proto::AttachExportRequest& request);
   void attach_target(Attach attach);
   void open_volume_export(Attach attach);
+  /// Serves the saved state of `attach` provisionally, unless the result is destroyed first.
+  [[nodiscard]] std::unique_ptr<Timer> schedule_provisional_export(const Attach& attach);
   void open_snapshot_export(Attach attach);
   Result<proto::ExportInfo> serve_export(Attach& attach, proto::LocalExport state, bool was_opened);
   /// Retries the TCP listeners whose address was in use when their export was resumed.

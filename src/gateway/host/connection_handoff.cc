@@ -59,11 +59,21 @@ std::optional<SuspendedConnection> receive_connection(int socket) {
   }
   std::string encoded(size_bytes, '\0');
   proto::NbdSession session;
-  if (!receive_all(std::span(encoded)) || descriptors.size() != 1 ||
+  if (!receive_all(std::span(encoded)) || descriptors.empty() ||
       !session.ParseFromString(encoded)) {
     return std::nullopt;
   }
-  return SuspendedConnection{std::move(descriptors.front()), std::move(session)};
+  descriptors.resize(2);
+  return SuspendedConnection{std::move(descriptors[0]), std::move(session),
+                             std::move(descriptors[1])};
+}
+
+std::vector<int> list_descriptors(const SuspendedConnection& connection) {
+  std::vector numbers{connection.socket.get_number()};
+  if (connection.back_end_channel.is_open()) {
+    numbers.push_back(connection.back_end_channel.get_number());
+  }
+  return numbers;
 }
 
 }  // namespace
@@ -87,7 +97,7 @@ Result<void> ConnectionHandoff::leave_connections(const std::string& control_pat
   const FileDescriptor readiness(pipe_ends[0]);
   std::vector<int> kept{listener->get_number(), pipe_ends[1]};
   for (const SuspendedConnection& connection : connections_) {
-    kept.push_back(connection.socket.get_number());
+    std::ranges::copy(list_descriptors(connection), std::back_inserter(kept));
   }
   const pid_t pid = ::fork();
   if (pid == 0) {
@@ -132,7 +142,7 @@ void ConnectionHandoff::send_connections(int listener) const {
         static_cast<std::uint32_t>(connection.session.ByteSizeLong()));
     connection.session.AppendToString(&message);
     if (!send_with_descriptors(successor.get_number(), to_byte_span(message),
-                               std::array{connection.socket.get_number()})) {
+                               list_descriptors(connection))) {
       return;
     }
   }
@@ -161,7 +171,8 @@ std::vector<SuspendedConnection> ConnectionHandoff::take_connections(
   const std::scoped_lock lock(mutex_);
   const auto taken = std::ranges::partition(connections_, [&](const auto& connection) {
     const proto::LocalExport& previous = connection.session.export_state();
-    return get_export_key(previous) != get_export_key(state) || !is_same_session(previous, state);
+    return get_export_key(previous) != get_export_key(state) || !is_same_session(previous, state) ||
+           previous.record().protocol() != state.record().protocol();
   });
   std::vector result(std::move_iterator(taken.begin()), std::move_iterator(taken.end()));
   connections_.erase(taken.begin(), taken.end());

@@ -9,13 +9,16 @@
 
 namespace kobalt {
 
-/// An NBD connection that no server is reading.
+/// A connection that no server is reading. For vhost-user, `session` has only the export and the
+/// client.
 struct SuspendedConnection {
   FileDescriptor socket;
   proto::NbdSession session;
+  /// Only for vhost-user, and even then it may be closed.
+  FileDescriptor back_end_channel;
 };
 
-/// Carries NBD connections from a stopping gateway to its successor, so that clients see only a
+/// Carries connections from a stopping gateway to its successor, so that clients see only a
 /// delay. The successor starts after the gateway has exited; meanwhile a child process holds the
 /// sockets. Thread-safe.
 class ConnectionHandoff {

@@ -10,9 +10,11 @@
 namespace kobalt::vhost_user {
 
 Connection::Connection(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& identity,
+                       proto::ClientId client,
                        absl::AnyInvocable<void(const Connection&)> close_handler)
     : DescriptorWatcher(loop.get_poller()),
       identity_(identity),
+      client_(std::move(client)),
       close_handler_(std::move(close_handler)),
       session_(loop, executor, identity) {
   expect_header();
@@ -21,6 +23,15 @@ Connection::Connection(LinuxEventLoop& loop, Executor& executor, const DiskIdent
 bool Connection::is_peer_closed() const {
   pollfd request{.fd = get_descriptor(), .events = POLLRDHUP};
   return ::poll(&request, 1, 0) > 0;
+}
+
+std::optional<IdleConnection> Connection::copy_if_idle() const {
+  if (state_ != State::kHeader || missing_bytes_.size() != sizeof(header_) || !session_.is_idle()) {
+    return std::nullopt;
+  }
+  IdleConnection copy{FileDescriptor(::dup(get_descriptor())),
+                      FileDescriptor(::dup(session_.get_back_end_channel().get_number())), client_};
+  return copy.socket.is_open() ? std::optional(std::move(copy)) : std::nullopt;
 }
 
 void Connection::handle_events(std::uint32_t /*events*/) {

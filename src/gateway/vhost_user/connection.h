@@ -2,23 +2,34 @@
 
 #include <span>
 
+#include "gateway/exports/export_state.pb.h"
 #include "gateway/vhost_user/session.h"
 #include "io/poller.h"
 
 namespace kobalt::vhost_user {
+
+/// A connection for which Session::is_idle holds.
+struct IdleConnection {
+  FileDescriptor socket;
+  /// May be closed.
+  FileDescriptor back_end_channel;
+  proto::ClientId client;
+};
 
 /// One front end's socket. It reads no request while another is being handled.
 class Connection final : private DescriptorWatcher {
  public:
   /// `close_handler` must destroy this object. The references outlive it.
   Connection(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& identity,
-             absl::AnyInvocable<void(const Connection&)> close_handler);
+             proto::ClientId client, absl::AnyInvocable<void(const Connection&)> close_handler);
 
   Result<void> adopt_socket(FileDescriptor socket) {
     return watch_descriptor(std::move(socket), EPOLLIN);
   }
 
   [[nodiscard]] bool is_peer_closed() const;
+  /// Duplicates the descriptors, unless the session is in use or a request is incomplete.
+  [[nodiscard]] std::optional<IdleConnection> copy_if_idle() const;
   Session& get_session() { return session_; }
 
  private:
@@ -33,6 +44,7 @@ class Connection final : private DescriptorWatcher {
   void close_connection(const Error& error);
 
   const DiskIdentity& identity_;
+  proto::ClientId client_;
   absl::AnyInvocable<void(const Connection&)> close_handler_;
   Session session_;
   State state_ = State::kHeader;

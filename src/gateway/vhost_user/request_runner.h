@@ -17,6 +17,8 @@ struct DeviceContext {
   const GuestMemory& memory;
   const DiskIdentity& identity;
   WriteOrder& write_order;
+  /// Runs when a queue first uses an attachment of which this gateway is the writer.
+  Task& request_handler;
 };
 
 /// Carries out the requests of one virtqueue. A write's data is copied out of the guest's memory
@@ -53,6 +55,8 @@ class RequestRunner final : private RequestSource {
   std::size_t start_piece(std::size_t request_index);
   void handle_completion(const GuestRequest& piece, Result<GuestReply> reply) override;
   [[nodiscard]] bool is_closed() const override;
+  bool confirm_liveness() override;
+  void report_request();
   void finish_request(std::size_t request_index, BlockStatus status, std::uint64_t written_bytes);
 
   DeviceContext context_;
@@ -63,6 +67,7 @@ class RequestRunner final : private RequestSource {
   /// The requests whose next piece has not started.
   std::deque<std::size_t> waiting_indexes_;
   std::vector<std::uint64_t> completed_write_ids_;
+  Generation reported_generation_ = 0;
   MemoryRetryTimer memory_timer_;
 };
 

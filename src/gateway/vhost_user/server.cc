@@ -28,14 +28,36 @@ void Server::accept_connection(FileDescriptor socket, const proto::ClientId& cli
                  identity_.name, kMaxConnectionCount);
     return;
   }
-  if (!gate_.admit_client(client)) {
-    return;
+  if (gate_.admit_client(client)) {
+    add_connection(std::move(socket), {}, client);
   }
-  connections_.emplace_back(loop_, executor_, identity_, [this](const Connection& closed) {
+}
+
+void Server::resume_connection(IdleConnection connection) {
+  add_connection(std::move(connection.socket), std::move(connection.back_end_channel),
+                 connection.client);
+}
+
+std::vector<IdleConnection> Server::copy_idle_connections() const {
+  std::vector<IdleConnection> copies;
+  for (const Connection& connection : connections_) {
+    if (std::optional<IdleConnection> copy = connection.copy_if_idle()) {
+      copies.push_back(std::move(*copy));
+    }
+  }
+  return copies;
+}
+
+void Server::add_connection(FileDescriptor socket, FileDescriptor back_end_channel,
+                            const proto::ClientId& client) {
+  connections_.emplace_back(loop_, executor_, identity_, client, [this](const Connection& closed) {
     connections_.remove_if([&](const Connection& other) { return &other == &closed; });
   });
   connections_.back().get_session().set_start_handler(
       [this, client] { return gate_.record_guest_start(client); });
+  connections_.back().get_session().set_request_handler(
+      [this, client] { gate_.record_guest_request(client); });
+  connections_.back().get_session().set_back_end_channel(std::move(back_end_channel));
   if (!connections_.back().adopt_socket(std::move(socket))) {
     connections_.pop_back();
   }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <list>
+#include <vector>
 
 #include "gateway/exports/export_server.h"
 #include "gateway/vhost_user/connection.h"
@@ -22,12 +23,18 @@ class Server {
 
   /// The protocol has no explicit disconnect, so `client` is never released.
   void accept_connection(FileDescriptor socket, const proto::ClientId& client);
+  /// Continues a connection that the gate has admitted in an earlier process.
+  void resume_connection(IdleConnection connection);
+  [[nodiscard]] std::vector<IdleConnection> copy_idle_connections() const;
   /// Running requests get no completion, so a front end repeats them when it has reconnected.
   void close_connections() { connections_.clear(); }
 
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
 
  private:
+  void add_connection(FileDescriptor socket, FileDescriptor back_end_channel,
+                      const proto::ClientId& client);
+
   LinuxEventLoop& loop_;
   Volume& volume_;
   ClientGate& gate_;

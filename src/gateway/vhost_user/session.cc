@@ -37,7 +37,7 @@ Session::Session(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& i
     : loop_(loop),
       memory_(loop),
       write_order_([this] { return is_recovering(); }, [this] { schedule_queues(); }),
-      context_{executor, memory_, identity, write_order_},
+      context_{executor, memory_, identity, write_order_, request_handler_},
       queue_start_timer_(loop),
       size_report_timer_(loop) {}
 
@@ -53,6 +53,7 @@ void Session::handle_request(RequestType type, Body request, Callback<Reply> cal
     callback(std::move(reply));
     return;
   }
+  is_starting_ = false;
   const std::uint32_t queue_index = read_struct<QueueValue>(reader).queue_index;
   if (const Result<QueueService*> queue = find_queue(queue_index); !queue) {
     callback(forward_error(queue));
@@ -70,7 +71,8 @@ Result<Session::Reply> Session::answer_query(RequestType type, ByteReader& reade
     case RequestType::kGetProtocolFeatures:
       // libblkio, which sets the owner first, requires memory slots. With them QEMU would send each
       // region only once, but QEMU 7.2 does not notice a new gateway while its guest is paused.
-      return make_number_reply(kProtocolFeatures | (has_owner_ ? kMemorySlotsFeature : 0));
+      has_memory_slots_ = has_owner_;
+      return make_number_reply(kProtocolFeatures | (has_memory_slots_ ? kMemorySlotsFeature : 0));
     case RequestType::kGetQueueCount:
       return make_number_reply(kMaxQueueCount);
     case RequestType::kGetMaxRegionCount:
@@ -166,6 +168,7 @@ Result<void> Session::set_features(std::uint64_t features) {
                       features);
   }
   features_ = features;
+  is_starting_ = true;
   memory_.set_logging((features & kLogAllFeature) != 0);
   return {};
 }
@@ -209,6 +212,11 @@ void Session::report_size() {
     const Header header{kConfigChangeRequest, kVersion, 0};
     ::send(back_end_channel_.get_number(), &header, sizeof(header), MSG_DONTWAIT | MSG_NOSIGNAL);
   }
+}
+
+bool Session::is_idle() const {
+  return !has_memory_slots_ && !is_starting_ &&
+         std::ranges::none_of(queues_, [](const auto& entry) { return entry.second.is_started(); });
 }
 
 bool Session::is_recovering() const {

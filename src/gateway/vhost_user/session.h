@@ -24,6 +24,14 @@ class Session {
   /// Runs before the first queue starts, and returns QueueSettings::guest_start_generation.
   using StartHandler = absl::AnyInvocable<std::optional<Generation>()>;
   void set_start_handler(StartHandler handler) { start_handler_ = std::move(handler); }
+  /// See DeviceContext::request_handler.
+  void set_request_handler(Task handler) { request_handler_ = std::move(handler); }
+
+  /// Whether the device is stopped, and the front end will send all of its settings with the next
+  /// start. A new session that has the same back-end channel can then replace this one.
+  [[nodiscard]] bool is_idle() const;
+  [[nodiscard]] const FileDescriptor& get_back_end_channel() const { return back_end_channel_; }
+  void set_back_end_channel(FileDescriptor channel) { back_end_channel_ = std::move(channel); }
 
   /// Tells the front end soon if the volume's size is not the one that it has read.
   void schedule_size_report();
@@ -47,8 +55,13 @@ class Session {
   LinuxEventLoop& loop_;
   GuestMemory memory_;
   WriteOrder write_order_;
+  Task request_handler_ = [] {};
   DeviceContext context_;
   bool has_owner_ = false;
+  /// The front end sends each memory region only once.
+  bool has_memory_slots_ = false;
+  /// It has set the features, with which a start begins, and has stopped no queue since.
+  bool is_starting_ = false;
   std::uint64_t features_ = 0;
   std::map<std::uint32_t, QueueService> queues_;
   /// Pending while the front end may start further queues.

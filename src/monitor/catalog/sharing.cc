@@ -34,7 +34,16 @@ Result<void> add_member(const ChangeDraft& draft, proto::VolumeRecord& volume,
   return {};
 }
 
-Result<void> remove_member(proto::VolumeRecord& volume, const std::string& name) {
+void assign_writer(const ChangeDraft& draft, proto::VolumeRecord& volume, const std::string& name) {
+  if (draft.is_finalized() && volume.writer() != name) {
+    volume.set_previous_writer_generation(volume.writer_generation());
+    volume.set_writer_generation(volume.generation());
+  }
+  volume.set_writer(name);
+}
+
+Result<void> remove_member(const ChangeDraft& draft, proto::VolumeRecord& volume,
+                           const std::string& name) {
   if (volume.holder() == name) {
     if (volume.is_attached()) {
       return make_error(ErrorCode::kInUse,
@@ -48,7 +57,7 @@ Result<void> remove_member(proto::VolumeRecord& volume, const std::string& name)
     volume.set_is_handover_requested(false);
     // A holder that is not attached may have interrupted writes, and must see who wrote last.
     if (volume.is_attached()) {
-      volume.set_writer(volume.holder());
+      assign_writer(draft, volume, volume.holder());
     }
     end_export_sessions(volume);
   }
@@ -71,7 +80,7 @@ Result<proto::VolumeInfo> join_volume(ChangeDraft& draft, const proto::SharingRe
 
 Result<proto::VolumeInfo> leave_volume(ChangeDraft& draft, const proto::SharingRequest& request) {
   return edit_members(draft, request,
-                      [&](auto& volume) { return remove_member(volume, request.holder()); });
+                      [&](auto& volume) { return remove_member(draft, volume, request.holder()); });
 }
 
 Result<void> validate_handover(const proto::VolumeRecord& volume,
@@ -106,10 +115,7 @@ void assign_holder(const ChangeDraft& draft, proto::VolumeRecord& volume,
     volume.set_standby(volume.holder());
   }
   if (volume.standby().empty() || request.has_writes() || has_writer_yielded) {
-    if (draft.is_finalized() && volume.writer() != request.holder()) {
-      volume.set_writer_generation(volume.generation());
-    }
-    volume.set_writer(request.holder());
+    assign_writer(draft, volume, request.holder());
   }
   volume.set_holder(request.holder());
   volume.set_lock_id(request.lock_id());

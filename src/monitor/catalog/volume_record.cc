@@ -105,6 +105,7 @@ proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume) {
   info.set_address(get_holder_address(volume));
   info.set_writer(volume.writer());
   info.set_writer_generation(volume.writer_generation());
+  info.set_previous_writer_generation(volume.previous_writer_generation());
   info.set_exclusive_generation(volume.exclusive_generation());
   info.set_is_clean(volume.is_clean());
   info.set_settings_revision(volume.settings_revision());
