@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <memory>
 #include <thread>
@@ -24,11 +25,17 @@ namespace {
 using storage::Geometry;
 
 constexpr std::uint64_t kHeaderBytes = Geometry::kHeaderBlocks * kBlockBytes;
-/// No format has a guest's block there.
+/// Format version 2 has no guest's block this close to either end, and version 1 to the start.
 constexpr std::uint64_t kReservedBytes = kMiB;
 /// A passing read error must not hide a signature.
 constexpr int kSearchAttemptCount = 4;
+/// With more, the device is not working.
+constexpr int kMaxUnreadableBlockCount = 8;
 constexpr Duration kSearchRetryDelay = std::chrono::milliseconds(100);
+
+tl::unexpected<Error> make_search_error() {
+  return make_error(ErrorCode::kIoError, "cannot search it for signatures");
+}
 
 std::optional<std::string_view> find_probe_value(blkid_probe probe, const char* name) {
   const char* value = nullptr;
@@ -66,35 +73,89 @@ Result<DeviceSignatures> search_device(const std::string& path) {
     }
   }
   if (status < 0) {
-    return make_error(ErrorCode::kIoError, "cannot search it for signatures");
+    return make_search_error();
   }
   return signatures;
 }
 
-/// Searches a copy of the first MiB, with zeros for its bad sectors, at which the library gives up.
-/// Fails if more than a few blocks are unreadable, because then the device is not working.
-Result<DeviceSignatures> search_readable_header(const std::string& path) {
-  constexpr int kMaxUnreadableBlockCount = 8;
-  const FileDescriptor device(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  const FileDescriptor copy(::memfd_create("header", MFD_CLOEXEC));
-  ::posix_fadvise(device.get_number(), 0, 0, POSIX_FADV_RANDOM);
-  int unreadable_count = 0;
-  bool is_copied = ::ftruncate(copy.get_number(), ::lseek(device.get_number(), 0, SEEK_END)) == 0;
-  std::array<std::byte, kBlockBytes> block{};
-  for (off_t offset = 0; is_copied && std::cmp_less(offset, kMiB); offset += kBlockBytes) {
-    is_copied = ::pread(device.get_number(), block.data(), block.size(), offset) == kBlockBytes
-                    ? ::pwrite(copy.get_number(), block.data(), block.size(), offset) == kBlockBytes
-                    : ++unreadable_count <= kMaxUnreadableBlockCount;
+/// A sparse file of a device's size, into which parts of the device are copied for a search.
+class PartialCopy {
+ public:
+  /// Up to `max_unreadable_count` blocks, at which the library would give up, become zeros.
+  PartialCopy(const std::string& path, int max_unreadable_count)
+      : device_(::open(path.c_str(), O_RDONLY | O_CLOEXEC)),
+        copy_(::memfd_create("signatures", MFD_CLOEXEC)),
+        size_bytes_(::lseek(device_.get_number(), 0, SEEK_END)),
+        max_unreadable_count_(max_unreadable_count),
+        is_valid_(::ftruncate(copy_.get_number(), size_bytes_) == 0) {
+    ::posix_fadvise(device_.get_number(), 0, 0, POSIX_FADV_DONTNEED);
+    ::posix_fadvise(device_.get_number(), 0, 0, POSIX_FADV_RANDOM);
   }
-  if (!is_copied) {
-    return make_error(ErrorCode::kIoError, "cannot search it for signatures");
+
+  [[nodiscard]] off_t get_size_bytes() const { return size_bytes_; }
+  [[nodiscard]] bool has_unreadable_block() const { return unreadable_count_ > 0; }
+
+  /// Returns the bytes that it has copied.
+  std::vector<std::byte> copy_range(off_t offset_bytes, std::size_t size_bytes) {
+    std::vector<std::byte> bytes(size_bytes);
+    const auto read_range = [&](std::size_t start, std::size_t length) {
+      return std::cmp_equal(::pread(device_.get_number(), &bytes[start], length,
+                                    offset_bytes + static_cast<off_t>(start)),
+                            length);
+    };
+    const bool is_read = is_valid_ && read_range(0, size_bytes);
+    for (std::size_t start = 0; is_valid_ && !is_read && start < size_bytes; start += kBlockBytes) {
+      is_valid_ = read_range(start, kBlockBytes) || ++unreadable_count_ <= max_unreadable_count_;
+    }
+    is_valid_ = is_valid_ &&
+                std::cmp_equal(::pwrite(copy_.get_number(), bytes.data(), size_bytes, offset_bytes),
+                               size_bytes);
+    return bytes;
   }
-  return search_device(fmt::format("/proc/self/fd/{}", copy.get_number()))
-      .map([](DeviceSignatures signatures) {
-        // The rest was not searched, so the device must not count as blank.
-        signatures.anywhere = "sectors that cannot be read";
-        return signatures;
-      });
+
+  [[nodiscard]] Result<DeviceSignatures> search_copy() const {
+    return is_valid_ ? search_device(fmt::format("/proc/self/fd/{}", copy_.get_number()))
+                     : make_search_error();
+  }
+
+ private:
+  FileDescriptor device_;
+  FileDescriptor copy_;
+  off_t size_bytes_;
+  int max_unreadable_count_;
+  int unreadable_count_ = 0;
+  bool is_valid_;
+};
+
+/// Whether the header has a label, and zeros in the blocks that Kobalt never writes.
+bool is_kobalt_header(ByteSpan header) {
+  DiskLabel label;
+  std::ignore = storage::decode_superblock(header, UINT64_MAX, label);
+  const ByteSpan unused = header.first(kHeaderBytes - kBlockBytes).subspan(2 * kBlockBytes);
+  return label.cluster_id != 0 &&
+         std::ranges::all_of(unused, [](std::byte value) { return value == std::byte{0}; });
+}
+
+Result<DeviceSignatures> search_once(const std::string& path, int max_unreadable_count) {
+  PartialCopy copy(path, max_unreadable_count);
+  bool is_partial = false;
+  if (is_kobalt_header(copy.copy_range(0, kHeaderBytes)) &&
+      std::cmp_greater(copy.get_size_bytes(), kReservedBytes)) {
+    // The log and the data area have bytes and checksums that guests choose.
+    copy.copy_range(copy.get_size_bytes() - static_cast<off_t>(kReservedBytes), kReservedBytes);
+    is_partial = copy.has_unreadable_block();
+  } else if (Result<DeviceSignatures> found = search_device(path);
+             found || max_unreadable_count == 0) {
+    return found;
+  } else {
+    copy.copy_range(kHeaderBytes, kReservedBytes - kHeaderBytes);
+    is_partial = true;
+  }
+  return copy.search_copy().map([&](DeviceSignatures signatures) {
+    // A device that was not searched entirely must not count as blank.
+    signatures.anywhere = is_partial ? "sectors that cannot be read" : signatures.anywhere;
+    return signatures;
+  });
 }
 
 Result<void> refuse_signature(const std::string& signature) {
@@ -118,12 +179,12 @@ Result<void> check_label(const DiskLabel& label, const DiskLabel& expected) {
 }  // namespace
 
 Result<DeviceSignatures> find_device_signatures(const std::string& path) {
-  Result<DeviceSignatures> signatures = search_device(path);
-  for (int count = 1; count < kSearchAttemptCount && !signatures; ++count) {
+  Result<DeviceSignatures> signatures = search_once(path, 0);
+  for (int count = 2; count <= kSearchAttemptCount && !signatures; ++count) {
     std::this_thread::sleep_for(kSearchRetryDelay);
-    signatures = search_device(path);
+    signatures = search_once(path, count == kSearchAttemptCount ? kMaxUnreadableBlockCount : 0);
   }
-  return signatures ? signatures : search_readable_header(path);
+  return signatures;
 }
 
 Result<std::optional<DiskLabel>> identify_disk(LinuxEventLoop& loop, BlockDevice& device,

@@ -12,7 +12,8 @@
 
 namespace kobalt {
 
-/// Searches the whole device, its end included, as libblkid does. Blocks, and writes nothing.
+/// Searches the whole device, its end included, as libblkid does. Of a disk whose header only
+/// Kobalt has written, searches only the header and the last MiB. Blocks, and writes nothing.
 Result<DeviceSignatures> find_device_signatures(const std::string& path);
 
 /// Returns the label of the device at `path`, or nothing if it is blank. Fails if it holds another
