@@ -5,6 +5,7 @@ import os
 import pytest
 from dev_cluster import MIB, wait_until
 from disk_steps import cover_first_disks, create_blank_disk, list_disks, wait_for_disk_state
+from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, write_range
 
 DISK_BYTES = 256 * MIB
 VOLUME_BYTES = 64 * MIB
@@ -136,6 +137,25 @@ def test_disk_that_drops_writes_is_named_and_drained(start_cluster, start_load):
 
         cluster.wait_for_problem(f"server 1: disk {disk.path} is drained because")
         load.finish_and_verify()
+
+
+def test_unreliable_disk_that_cannot_be_drained_degrades_health_until_accepted(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=16, index_cache="1M")
+    handle = connect_nbd(cluster.create_and_attach_volume(MIB))
+    write_range(handle, 0, OLD_BLOCK * 256)
+    cluster.wait_until_healthy()
+    (path,) = cluster.get_disk_paths("server-1")
+    cluster.stop_processes("server-1")
+    path.write_bytes(path.read_bytes().replace(OLD_BLOCK, NEW_BLOCK))
+    cluster.start_processes("server-1")
+    cluster.wait_until_healthy()
+    cluster.run_kobalt("scrub", "--wait")
+    cluster.wait_for_problem("is unreliable")
+    cluster.wait_until_healthy()
+    assert cluster.get_status()["health"] == "degraded"
+
+    cluster.run_kobalt("disk", "undrain", list_disks(cluster)[path]["id"])
+    wait_until(lambda: cluster.get_status()["health"] == "ok", "the health is ok")
 
 
 def test_rebuild_that_does_not_fit_its_rack_uses_the_others(start_cluster, start_load):

@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "protocol/messages/disk_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "simulation/hypervisor_fleet.h"
 #include "simulation/recovery_steps.h"
@@ -47,6 +48,24 @@ bool is_merely_full(const proto::ClusterStatus& status) {
            return absl::StrContains(problem, "% full") ||
                   absl::StrContains(problem, "is drained because");
          });
+}
+
+/// Does what the status advises for a disk that has had a fault, and that is not being drained.
+void accept_unreliable_disks(Cluster& cluster) {
+  const auto accept_disks = [&cluster](const Result<proto::ListDisksReply>& reply) {
+    if (!reply) {
+      return;
+    }
+    for (const proto::ListedDisk& disk : reply->disks()) {
+      if (disk.state() == proto::DISK_STATE_UP && !disk.report().defect().empty()) {
+        proto::SetDiskGoalRequest request;
+        request.set_disk_id(disk.report().disk_id());
+        request.set_goal(proto::DISK_GOAL_USE);
+        cluster.get_operator().send_request(kSetDiskGoal, request, [](const auto& /*reply*/) {});
+      }
+    }
+  };
+  cluster.get_operator().send_request(kListDisks, {}, accept_disks);
 }
 
 }  // namespace
@@ -102,6 +121,9 @@ void Simulation::require_convergence() {
   workload.cover_volumes(OperationKind::kWrite);
   cluster.wait_until("the health is ok, or only the fill of disks degrades it", [&] {
     const proto::ClusterStatus status = cluster.get_operator().execute_request(kGetStatus);
+    if (status.is_fully_replicated() && status.health() != proto::HEALTH_OK) {
+      accept_unreliable_disks(cluster);
+    }
     return status.health() == proto::HEALTH_OK ||
            (workload.get_statistics().is_space_exhaustion_possible && is_merely_full(status));
   });

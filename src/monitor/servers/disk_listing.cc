@@ -37,10 +37,14 @@ std::pair<proto::DiskStatusState, std::string> classify_disk(const proto::DiskRe
                 format_duration(std::chrono::microseconds(
                     static_cast<std::uint32_t>(disk.latency_microseconds())))};
   }
-  if (is_nearly_full(disk)) {
-    return {proto::DISK_STATE_UP, "is over 85% full; add disks or servers"};
+  if (!disk.defect().empty()) {
+    return {proto::DISK_STATE_UP,
+            fmt::format(
+                "is unreliable: {}; replace it, or accept it with `kobalt disk undrain {:016x}`",
+                disk.defect(), disk.disk_id())};
   }
-  return {proto::DISK_STATE_UP, disk.defect().empty() ? "" : "is unreliable: " + disk.defect()};
+  return {proto::DISK_STATE_UP,
+          is_nearly_full(disk) ? "is over 85% full; add disks or servers" : ""};
 }
 
 /// Returns the reports of a server, or else what its registration says.
@@ -152,8 +156,10 @@ DiskHealth assess_disk_health(const ClusterState& state, const ServerTracker& tr
       health.has_pending_work |= is_absent(disk);
       is_moving_data |=
           goal == proto::DISK_GOAL_REMOVE || (is_used && goal == proto::DISK_GOAL_DRAIN);
-      health.needs_attention |= is_nearly_full(disk) ||
-                                (is_used && view.assessment.slow_disk_ids.contains(disk.disk_id()));
+      // Before the finalization, an operator can neither drain nor accept a disk with a defect.
+      const bool is_suspect = (!disk.defect().empty() && state.is_finalized()) ||
+                              view.assessment.slow_disk_ids.contains(disk.disk_id());
+      health.needs_attention |= is_nearly_full(disk) || (is_used && is_suspect);
     }
     health.has_pending_work |= is_moving_data;
     health.balancing_server_count += is_moving_data ? 1 : 0;
