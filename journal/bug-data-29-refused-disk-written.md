@@ -12,10 +12,17 @@ refused it, but overwrote the running owner's commits first.
 
 The guard waits until a leader answers, which that does without a commit quorum.
 
-**Still open.** If the owner is paused or cut off from the monitors for 3 s, or their state is stale, the second machine opens
-the disks although the owner may write again. Only a reservation on the device could exclude that, which was not tried.
+An owner that is paused or cut off from the monitors still writes afterwards, and may not depend on them for that. So the disk itself decides.
+A process that follows another machine writes a takeover mark to the header and waits 4 s. Every write needs a lease of 3 s, which a read
+without a foreign mark grants. The old owner finds the mark before its next write, and exits.
 
-**Tests.** The scenarios `keep_refused_disk_unchanged` and `start_server_from_copied_disks`,
-`test_refused_disk_is_unchanged_and_unlocked` and `test_server_writes_to_no_disk_until_a_monitor_answers`.
+**What remains.** Only a reservation in the device stops a write that is delayed for over a second between the check and the medium. No mark is
+written if the monitors cannot name the earlier machine: after they have lost their state, or if the two differ only in the network namespace.
 
-**Cost.** One more read of the superblocks and one more request per start. A server replays its logs only once a monitor leads.
+**Tests.** The scenarios `keep_refused_disk_unchanged` and `start_server_from_copied_disks`, `FencedDeviceTest`,
+`test_refused_disk_is_unchanged_and_unlocked`, `test_server_writes_to_no_disk_until_a_monitor_answers` and
+`test_resumed_server_does_not_write_to_a_disk_that_was_taken_over`. The last replaces a test which required that the second machine does not open
+the disk, and so excluded moving it.
+
+**Cost.** One more read of the superblocks and one more request per start. A server replays its logs only once a monitor leads. Its first start at
+another address or machine takes 4 s longer. A disk under writes gets one more read per second, and a write after 3 s without any waits for it.

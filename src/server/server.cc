@@ -90,6 +90,11 @@ void Server::handle_registration(const Result<RegisteredIncarnation>& registrati
 }
 
 void Server::handle_disk_change() {
+  if (const DiskList lost = select_disks(disks_.get_disks(), &Disk::is_taken_over); !lost.empty()) {
+    exit_server(make_error(ErrorCode::kInUse,
+                           "another machine has taken over disk {} as server_id={}",
+                           lost.front()->get_path(), options_.server_id));
+  }
   if (host_) {
     host_->follow_disks();
   }

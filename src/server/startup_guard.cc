@@ -59,6 +59,9 @@ void StartupGuard::query_monitors(Duration timeout) {
           repeat_query(fmt::format("server_id={} is in use by the server at {}", options_.server_id,
                                    reply->other_machine_address()));
         } else {
+          if (!reply->other_machine_address().empty()) {
+            disks_.take_over_disks();
+          }
           disks_.learn_paths(reply->disk_paths());
           callback_({});
         }

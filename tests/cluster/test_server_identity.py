@@ -12,10 +12,11 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from dev_cluster import MIB, TIMEOUT_SECONDS, run_command, wait_until
+from dev_cluster import BLOCK_BYTES, MIB, TIMEOUT_SECONDS, run_command, wait_until
 from disk_steps import create_blank_disk, get_command_line, list_disks, replace_options, run_server
 from test_deployment import Deployment, create_disk
-from verified_load import OLD_BLOCK, connect_nbd, write_range
+from transfer_support import create_loop_device
+from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, read_range, write_range
 
 CLONE_NEWNET = 0x40000000
 OPTIONS = {"servers": 3, "disk_size": "64M", "partitions": 16}
@@ -143,6 +144,37 @@ def test_process_at_the_same_address_in_another_namespace_evicts_no_server(start
         threading.Thread(target=forward_connection, args=arguments, daemon=True).start()
         wait_until(lambda: "is in use by the server" in log_path.read_text(), "it is refused")
     assert cluster.list_servers()["server-1"]["incarnation"] == incarnation
+
+
+def test_resumed_server_does_not_write_to_a_disk_that_was_taken_over(start_cluster, tmp_path):
+    cluster = start_cluster(**OPTIONS, disks=1, monitors=1)
+    handle = connect_nbd(cluster.create_and_attach_volume(MIB))
+    write_range(handle, 0, OLD_BLOCK)
+    cluster.wait_until_healthy()
+    (path,) = cluster.get_disk_paths("server-1")
+    command_line = get_command_line(cluster, "server-1")
+    address = cluster.list_servers()["server-1"]["address"].rsplit(":", 1)[0] + ":7401"
+    log_path = tmp_path / "second.log"
+    cluster.pause_processes("server-1")
+    # This write waits in the paused server's socket.
+    write_range(handle, 0, NEW_BLOCK)
+    # The loop device stands for the second port of the disk.
+    with create_loop_device(path) as device:
+        replace_options(command_line, disk=device, address=address, http_address="off")
+        with run_server(command_line, log_path):
+            wait_until(lambda: " partitions at " in log_path.read_text(), "the second one serves")
+            cluster.wait_until_healthy()
+            cluster.kill_processes("monitor-1")
+    contents = path.read_bytes()
+    cluster.resume_processes("server-1")
+    cluster.expected_exits.add("server-1")
+    wait_until(
+        lambda: path.read_bytes() != contents or not cluster.list_processes()["server-1"]["pid"],
+        "the first server writes or exits",
+    )
+    is_unchanged = path.read_bytes() == contents
+    assert is_unchanged
+    assert read_range(handle, 0, BLOCK_BYTES) == NEW_BLOCK
 
 
 def test_server_writes_to_no_disk_until_a_monitor_answers(start_cluster, tmp_path):

@@ -4,7 +4,6 @@ import time
 
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS
-from disk_steps import get_command_line, replace_options, run_server
 from known_bug import (
     SMALL_CLUSTER,
     accepts_connection,
@@ -13,29 +12,12 @@ from known_bug import (
     poll_until,
     wait_for_request,
 )
-from transfer_support import create_loop_device
 from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, write_range
 
 
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(**SMALL_CLUSTER)
-
-
-@mark_known_bug("DATA-29", is_strict=False)
-def test_second_machine_does_not_write_to_the_disk_of_a_paused_server(cluster):
-    (path,) = cluster.get_disk_paths("server-1")
-    command_line = get_command_line(cluster, "server-1")
-    host = cluster.list_processes()["server-1"]["address"].rsplit(":", 1)[0]
-    cluster.pause_processes("server-1")
-    time.sleep(1)
-    contents = path.read_bytes()
-    # The loop device stands for the second port of the disk.
-    with create_loop_device(path) as device:
-        replace_options(command_line, disk=device, address=f"{host}:7401", http_address="off")
-        with run_server(command_line, cluster.directory / "second-server.log"):
-            is_written = poll_until(lambda: path.read_bytes() != contents)
-    check_symptom_absent(not is_written, "the disk of a running server was written")
 
 
 @mark_known_bug("DATA-40", is_strict=False)

@@ -10,7 +10,8 @@ namespace kobalt {
 Result<std::unique_ptr<DeviceHandle>> DeviceHandle::open_device(EventLoop& main_loop,
                                                                 const ServerOptions& options,
                                                                 const std::string& path,
-                                                                WatchedDevice::Handlers handlers) {
+                                                                WatchedDevice::Handlers handlers,
+                                                                Task takeover_handler) {
   const Result<RemoteLoop*> remote_loop = options.get_disk_loop(path);
   if (!remote_loop) {
     return forward_error(remote_loop);
@@ -18,6 +19,7 @@ Result<std::unique_ptr<DeviceHandle>> DeviceHandle::open_device(EventLoop& main_
   std::unique_ptr<DeviceHandle> handle(
       new DeviceHandle(main_loop, options, *remote_loop, std::move(handlers)));
   DeviceHandle& self = *handle;
+  self.takeover_handler_ = std::move(takeover_handler);
   WatchedDevice::Handlers forwarding_handlers{
       [&self](const Error& error) {
         self.run_on_main_loop([&self, error] { self.handlers_.handle_hang(error); });
@@ -28,6 +30,9 @@ Result<std::unique_ptr<DeviceHandle>> DeviceHandle::open_device(EventLoop& main_
     opened = options.open_device(path).map([&](std::unique_ptr<BlockDevice> device) {
       self.device_ = std::make_unique<WatchedDevice>(
           self.disk_loop_, std::move(device), options.disk_timeout, std::move(forwarding_handlers));
+      self.fenced_device_ = std::make_unique<FencedDevice>(
+          self.disk_loop_, *self.device_, options.machine_id + "/" + options.address,
+          [&self] { self.run_on_main_loop([&self] { self.takeover_handler_(); }); });
     });
   });
   return opened.map([&] { return std::move(handle); });
@@ -43,16 +48,18 @@ DeviceHandle::DeviceHandle(EventLoop& main_loop, const ServerOptions& options,
 DeviceHandle::~DeviceHandle() {
   run_on_disk_loop([this] {
     label_access_.reset();
+    fenced_device_.reset();
     device_.reset();
   });
 }
 
 std::unique_ptr<DiskStore> DeviceHandle::create_store(DiskStore::FailureHandler failure_handler) {
   if (remote_loop_ == nullptr) {
-    return DiskStore::create(disk_loop_, *device_, options_.store, std::move(failure_handler));
+    return DiskStore::create(disk_loop_, *fenced_device_, options_.store,
+                             std::move(failure_handler));
   }
-  return create_remote_store(*remote_loop_, *device_, options_.store, std::move(failure_handler),
-                             pending_operation_count_);
+  return create_remote_store(*remote_loop_, *fenced_device_, options_.store,
+                             std::move(failure_handler), pending_operation_count_);
 }
 
 void DeviceHandle::read_label(Callback<DiskLabel> callback) {
@@ -65,6 +72,15 @@ void DeviceHandle::read_label(Callback<DiskLabel> callback) {
   run_on_disk_loop([&] {
     label_access_.emplace(disk_loop_, *device_, options_.store.first_retry_delay);
     storage::read_superblock(*label_access_, label_, std::move(finish));
+  });
+}
+
+void DeviceHandle::acquire_device(bool is_takeover, Callback<void> callback) {
+  run_on_disk_loop([&] {
+    fenced_device_->acquire_device(
+        is_takeover, [this, callback = std::move(callback)](const Result<void>& result) mutable {
+          run_on_main_loop(std::bind_front(std::move(callback), result));
+        });
   });
 }
 

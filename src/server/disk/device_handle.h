@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/lifetime.h"
-#include "server/disk/watched_device.h"
+#include "server/disk/fenced_device.h"
 #include "server/server_options.h"
 #include "storage/device/device_access.h"
 
@@ -23,7 +23,8 @@ class DeviceHandle {
   static Result<std::unique_ptr<DeviceHandle>> open_device(EventLoop& main_loop,
                                                            const ServerOptions& options,
                                                            const std::string& path,
-                                                           WatchedDevice::Handlers handlers);
+                                                           WatchedDevice::Handlers handlers,
+                                                           Task takeover_handler);
   ~DeviceHandle();
 
   /// As DiskStore::create. The handle outlives the store.
@@ -32,6 +33,9 @@ class DeviceHandle {
   /// Writes nothing. Fails as DiskStore::open_disk does, but a damaged store has its label.
   /// Requires a device that is large enough for a store.
   void read_label(Callback<DiskLabel> callback);
+
+  /// See FencedDevice.
+  void acquire_device(bool is_takeover, Callback<void> callback);
 
   // See WatchedDevice.
   [[nodiscard]] std::uint64_t get_size_bytes() const;
@@ -55,7 +59,10 @@ class DeviceHandle {
   RemoteLoop* remote_loop_;
   EventLoop& disk_loop_;
   WatchedDevice::Handlers handlers_;
+  Task takeover_handler_;
   std::unique_ptr<WatchedDevice> device_;
+  /// The stores write through this.
+  std::unique_ptr<FencedDevice> fenced_device_;
   /// These two belong to the disk's loop.
   std::optional<storage::DeviceAccess> label_access_;
   DiskLabel label_;

@@ -45,6 +45,8 @@ struct DiskContext {
   const ServerOptions& options;
   /// Whether the disks may hold what release 0.1.0 cannot read.
   bool is_finalized = false;
+  /// The server's last registration came from another machine, which may still use the disks.
+  bool follows_other_machine = false;
   /// Returns the disk for which Disk::is_using holds, or null.
   std::function<const Disk*(std::uint64_t disk_id)> find_user;
   /// Judges a disk whose store has just opened. kCorrupted fails it; other errors keep it offline.
@@ -66,6 +68,8 @@ class Disk {
   /// Whether the disk is open and a registration that covers it has taken effect.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   [[nodiscard]] bool is_reinstated() const { return is_reinstated_; }
+  /// Whether another machine has taken the disk over, after which this process never writes to it.
+  [[nodiscard]] bool is_taken_over() const { return is_taken_over_; }
   /// Returns why the disk is not open. kFailedPrecondition means that it is not this server's,
   /// kUnavailable that the path cannot be opened, and kInvalidArgument that it is too small.
   [[nodiscard]] const Error& get_error() const { return error_; }
@@ -133,7 +137,8 @@ class Disk {
   void start_opening();
   void search_signatures(const Result<void>& label_read);
   void check_ownership(const Result<void>& label_read);
-  void open_store();
+  void acquire_device();
+  void open_store(const Result<void>& acquired);
   void handle_opened(const Result<void>& result);
   void handle_unusable(DiskStatus status, const Error& reason, bool is_store_intact);
   void activate_store(const Result<void>& result);
@@ -156,6 +161,7 @@ class Disk {
   std::uint64_t disk_id_ = 0;
   bool is_serving_ = false;
   bool is_reinstated_ = false;
+  bool is_taken_over_ = false;
   bool is_readable_ = false;
   proto::DiskGoal goal_ = proto::DISK_GOAL_USE;
   DiskUsage last_usage_;

@@ -68,7 +68,7 @@ void Disk::create_store() {
 }
 
 void Disk::start_opening() {
-  if (!is_quiescent()) {
+  if (!is_quiescent() || is_taken_over_) {
     finish_opening();
     return;
   }
@@ -83,9 +83,14 @@ void Disk::start_opening() {
       save_record();
     }
   };
-  auto device =
-      DeviceHandle::open_device(context_.loop, context_.options, device_path_,
-                                {[this](const Error& error) { close_disk(error); }, test_write});
+  const auto handle_takeover = [this] {
+    is_taken_over_ = true;
+    close_disk({ErrorCode::kInUse, "another machine has taken it over"});
+    context_.handle_change();
+  };
+  auto device = DeviceHandle::open_device(
+      context_.loop, context_.options, device_path_,
+      {[this](const Error& error) { close_disk(error); }, test_write}, handle_takeover);
   if (!device) {
     abort_opening(DiskStatus::kOffline, {ErrorCode::kUnavailable, device.error().message});
     return;
@@ -147,23 +152,34 @@ void Disk::check_ownership(const Result<void>& label_read) {
   } else if (open_requests_.front().first == OpenMode::kInspect) {
     abort_opening(DiskStatus::kOffline, {ErrorCode::kTimeout, "the server waits for a monitor"});
   } else {
-    open_store();
+    acquire_device();
   }
 }
 
-void Disk::open_store() {
+void Disk::acquire_device() {
   // Opening a store writes, and two paths may lead to one device.
   if (const Disk* user = context_.find_user(label_.disk_id); user == nullptr) {
     opening_disk_id_ = label_.disk_id;
-    create_store();
-    store_->open_disk(continue_with(&Disk::handle_opened));
+    // If this process has used the disk, a foreign mark must stop it at its first write.
+    disk_id_ == label_.disk_id
+        ? open_store({})
+        : device_->acquire_device(context_.follows_other_machine, continue_with(&Disk::open_store));
   } else if (user->is_closed()) {
-    step_timer_.start(kUserPollInterval, [this] { open_store(); });
+    step_timer_.start(kUserPollInterval, [this] { acquire_device(); });
   } else {
     abort_opening(DiskStatus::kOffline,
                   {ErrorCode::kFailedPrecondition,
                    "it is a copy of another listed disk, " + user->get_path()});
   }
+}
+
+void Disk::open_store(const Result<void>& acquired) {
+  if (!acquired) {
+    abort_opening(DiskStatus::kOffline, acquired.error());
+    return;
+  }
+  create_store();
+  store_->open_disk(continue_with(&Disk::handle_opened));
 }
 
 void Disk::handle_opened(const Result<void>& result) {

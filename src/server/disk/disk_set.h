@@ -39,6 +39,8 @@ class DiskSet {
 
   /// Adopts the added and removed paths, unless later ones are known.
   void learn_paths(const proto::DiskPaths& paths);
+  /// See DiskContext::follows_other_machine.
+  void take_over_disks() { context_.follows_other_machine = true; }
   /// Reads every path's label without writing, and passes on the result of validate_paths.
   void inspect_paths(Callback<void> callback);
   /// Tries every path that has not been tried yet, including those that the disks' records name.
