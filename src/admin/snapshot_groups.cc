@@ -55,7 +55,8 @@ Result<void> explain_abort(Session& session, const std::string& name) {
                          })
       .and_then([&]() -> Result<void> {
         return make_error(ErrorCode::kFailedPrecondition,
-                          "the snapshots failed: {}; see `kobalt gateway list`", reason);
+                          "the snapshots failed: {}; see `kobalt gateway list` and `kobalt status`",
+                          reason);
       });
 }
 

@@ -96,7 +96,7 @@ void Leader::handle_commit() {
 void Leader::run_policies(ChangeDraft& draft) {
   draft.set_author(events_.make_cluster_author());
   purge_expired_volumes(draft, leases_, get_trash_time());
-  snapshot_groups_.advance_groups(draft);
+  snapshot_groups_.advance_groups(draft, leases_, loop_.get_time());
   for (const auto& [server_id, entry] : state_.get_map().servers) {
     save_deletions(draft, tracker_, server_id);
   }

@@ -98,7 +98,8 @@ void SnapshotGroupCoordinator::submit_completion(VolumeId volume_id, std::uint64
   });
 }
 
-void SnapshotGroupCoordinator::advance_groups(ChangeDraft& draft) {
+void SnapshotGroupCoordinator::advance_groups(ChangeDraft& draft, LeaseTable& leases,
+                                              TimePoint time) {
   const Duration now = tracker_.get_running_time();
   for (const VolumeId volume_id : state_.get_open_snapshot_groups()) {
     const Attempt& attempt = get_attempt(state_.get_volumes().at(volume_id));
@@ -106,7 +107,7 @@ void SnapshotGroupCoordinator::advance_groups(ChangeDraft& draft) {
       return member.second.stage == proto::STAGE_ABANDONED;
     });
     if (now - attempt.group_start_time >= kGroupTimeout) {
-      abort_snapshot_group(draft, volume_id, describe_failure(attempt));
+      abort_snapshot_group(draft, volume_id, describe_failure(attempt, leases, time));
     } else if (is_abandoned || now - attempt.start_time >= kAttemptTimeout ||
                !is_attempt_valid(draft, volume_id)) {
       restart_snapshot_group(draft, volume_id);
@@ -114,14 +115,18 @@ void SnapshotGroupCoordinator::advance_groups(ChangeDraft& draft) {
   }
 }
 
-std::string SnapshotGroupCoordinator::describe_failure(const Attempt& attempt) const {
+std::string SnapshotGroupCoordinator::describe_failure(const Attempt& attempt, LeaseTable& leases,
+                                                       TimePoint time) const {
   const bool are_reports_due =
       tracker_.get_running_time() - attempt.start_time >= kAttemptTimeout / 3;
   for (const auto& [volume_id, member] : attempt.members) {
     if (!member.stage && are_reports_due) {
       const proto::VolumeRecord& volume = state_.get_volumes().at(volume_id);
-      return fmt::format("{}, which holds volume '{}', did not answer", volume.holder(),
-                         volume.name());
+      return fmt::format(
+          "{}, which holds volume '{}', {}", volume.holder(), volume.name(),
+          leases.is_holder_silent(volume, time)
+              ? "did not answer"
+              : "runs but could not prepare it, perhaps because a partition is stalled");
     }
   }
   return "the holders did not reach the leading monitor quickly enough to pause together";

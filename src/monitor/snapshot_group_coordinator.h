@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "monitor/catalog/lease_table.h"
 #include "monitor/commit/transaction_pipeline.h"
 #include "monitor/servers/server_tracker.h"
 #include "protocol/messages/snapshot_group.pb.h"
@@ -24,7 +25,7 @@ class SnapshotGroupCoordinator {
   /// See kAwaitSnapshotGroup.
   void handle_report(const proto::GroupStageReport& report, Responder responder);
   /// Called periodically, with a draft that has edited no group.
-  void advance_groups(ChangeDraft& draft);
+  void advance_groups(ChangeDraft& draft, LeaseTable& leases, TimePoint time);
   void handle_commit();
 
  private:
@@ -49,7 +50,8 @@ class SnapshotGroupCoordinator {
   /// `volume` is in an open group of the committed state.
   Attempt& get_attempt(const proto::VolumeRecord& volume);
   void submit_completion(VolumeId volume_id, std::uint64_t attempt_id);
-  [[nodiscard]] std::string describe_failure(const Attempt& attempt) const;
+  [[nodiscard]] std::string describe_failure(const Attempt& attempt, LeaseTable& leases,
+                                             TimePoint time) const;
 
   const ClusterState& state_;
   const ServerTracker& tracker_;

@@ -1,4 +1,4 @@
-"""Queries while a commit waits for its quorum."""
+"""What snapshot commands report while a commit or a chunk has no quorum."""
 
 import time
 
@@ -40,3 +40,14 @@ def test_snapshot_is_not_confirmed_before_its_commit(start_cluster):
             command.wait(TIMEOUT_SECONDS)
         assert "pending" not in "".join(confirmed_states)
         cluster.wait_until_healthy()
+
+
+def test_failed_group_does_not_blame_a_holder_that_renews_its_lease(start_cluster):
+    cluster = start_cluster(servers=6, disks=1, partitions=1, rebuild_delay="10m")
+    for name in ("root", "data"):
+        cluster.create_and_attach_volume(MIB, name)
+    cluster.kill_processes("gateway-1", *cluster.locate_replicas(0, "root")[:2])
+    cluster.start_processes("gateway-1")
+    error = cluster.run_refused("snapshot", "create", "root@first", "data@first")
+    assert "the snapshots failed" in error
+    assert "did not answer" not in error
