@@ -10,6 +10,9 @@
   generation. If so, it starts no new layer until every chunk is reconciled. If a snapshot is already pending,
   the attach itself waits for that. The simulator's check applies real-time order across generations again.
   See also PROMISE-2.
+- **The first reproduction** needs `attach --force` to succeed while the old holder and two replicas are cut off. That is
+  the fault of PROMISE-2, so the command now fails. With a plain attach after it, the new holder's write had not completed
+  after a minute of that partition, so no earlier acknowledged write existed. That run did not heal the network.
 - **Test.** In `VolumeTest`, `AttachWaitsUntilAnEarlierHolderCannotWriteToAPendingSnapshot` and
   `NewLayerStartsOnlyWhenAnEarlierHolderCannotWriteBelowIt`.
 - **Cost.** With a server down and a snapshot pending, an attach after a [takeover](bug-hang-49-pending-snapshot-stalls-attach.md) waits for the sweep, and so for

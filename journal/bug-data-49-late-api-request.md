@@ -9,14 +9,16 @@ final response. It deleted a later volume or snapshot of that name, or discarded
 whether the caller had closed the connection.
 
 **Fix.** `track_outcome` records the token before every final response, so the leader executes no other copy. It also
-records a refusal's code, which repetitions return. The listener refuses a change whose connection is already closed.
+records a refusal's code, which repetitions return. With or without a key, the monitor checks that the caller's
+connection is open after it has read `known_sequence`, and before each attempt to send the command. A command that the
+caller starts after its timeout therefore supersedes the late one, as for the command line.
 
 **Cost.** A change with a key makes up to three more queries, and up to three commits if it changes nothing. A refused
 request needs a new key. A caller must not half-close its connection.
 
-**Tests.** The `test_late_copy_*` tests and `test_change_on_a_closed_connection_is_not_executed` in
-`tests/cluster/test_api_retries.py`.
+**Tests.** `test_late_copy_*` and `test_change_*` in `tests/cluster/test_api_retries.py`.
 
-**Remaining, by the code and not reproduced.** A request without a key, or an attach or detach that has passed its
-checks, still runs late if the monitor pauses after reading it. So does one without a key that a proxy delays. A
-concurrent copy can take effect between a refusal and its recording, before the caller gets that refusal.
+**Remaining, by the code and not reproduced.** A request without a key that a proxy or the network delivers late, on a
+connection that still seems open, cannot be told from a new one. A plain attach or a detach has no sequence, so it runs
+late if the monitor pauses between the check and the system call that sends it. A concurrent copy with a key can take
+effect between a refusal and its recording, before the caller gets that refusal.

@@ -7,6 +7,7 @@
 #include "admin/polling.h"
 #include "admin/session.h"
 #include "base/host_port.h"
+#include "base/label.h"
 #include "deploy/disk_check.h"
 #include "deploy/etcd_membership.h"
 #include "deploy/invitation.h"
@@ -140,6 +141,12 @@ class Joiner {
   Result<Services> set_up_server() {
     if (options_.disk_paths.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "a server needs at least one --disk");
+    }
+    if (options_.host.empty() || !is_valid_label(options_.host) || !is_valid_label(options_.rack)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--host needs 1 to {0} and --rack at most {0} bytes of UTF-8, without "
+                        "control characters",
+                        kMaxLabelBytes);
     }
     const auto get_unit_name = [](std::uint32_t id) { return fmt::format("kobalt-server@{}", id); };
     const std::string address = format_host_port(options_.ip_address, options_.port);

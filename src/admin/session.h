@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <utility>
@@ -69,6 +70,16 @@ class Session {
 
   /// Names the author of the following requests in the audit log. It starts as USER@HOST.
   void set_user_name(std::string user_name) { user_name_ = std::move(user_name); }
+
+  /// `check` fails once nobody waits for the workflow's result, and may be null. No command is sent
+  /// after that; see MonitorChannel::set_command_guard.
+  void set_caller_check(std::function<Result<void>()> check) {
+    caller_check_ = check;
+    monitors_.set_command_guard(std::move(check));
+  }
+  [[nodiscard]] Result<void> check_caller() const {
+    return caller_check_ ? caller_check_() : Result<void>();
+  }
 
   /// Makes the next command use `token`, so that the leader recognizes a caller's repetition.
   void set_next_request_token(std::uint64_t token) { next_request_token_ = token; }
@@ -157,6 +168,7 @@ class Session {
   std::unique_ptr<ClusterRuntime> runtime_;
   MonitorChannel monitors_;
   std::string user_name_;
+  std::function<Result<void>()> caller_check_;
   bool has_leader_replied_ = false;
   mutable std::uint64_t next_request_token_ = 0;
 };

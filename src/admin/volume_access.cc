@@ -130,6 +130,10 @@ Result<void> VolumeAccess::wait_for_holder(const VolumeReference& reference,
         return volume.map([](const proto::VolumeInfo& /*info*/) {});
       }
       last_holder = volume->holder();
+      // If this workflow is the holder, it continues, so that a repetition need not start again.
+      if (Result<void> awaited = session_.check_caller(); !awaited && volumes_.empty()) {
+        return awaited;
+      }
       if (!volume->is_holder_silent()) {
         contact_time = session_.get_loop().get_time();
       } else if (session_.get_loop().get_time() - contact_time >= kSilentHolderTimeout) {

@@ -24,6 +24,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kMinTokenQueryInterval = std::chrono::milliseconds(50);
+constexpr Duration kQueueCheckInterval = std::chrono::milliseconds(250);
 
 ClusterConfig make_worker_config(ClusterConfig config) {
   config.gateway_name.insert(0, kApiHolderMark);
@@ -56,7 +57,9 @@ ApiServer::ApiServer(ClusterRuntime& runtime)
       listener_(std::bind_front(&ApiServer::accept_request, this)),
       workers_(make_worker_config(runtime.get_config()), kMaxRunningCount),
       scan_workers_(runtime.get_config(), kMaxRunningScanCount),
-      token_fetcher_(runtime.get_config(), 1) {
+      token_fetcher_(runtime.get_config(), 1),
+      queue_timer_(runtime.get_loop()) {
+  schedule_queue_check();
   runtime.add_observer(lifetime_.guard([this] {
     for (SessionPool* pool : {&workers_, &scan_workers_, &token_fetcher_}) {
       pool->set_monitor_addresses(runtime_.get_monitors().addresses);
@@ -108,6 +111,14 @@ Result<void> ApiServer::load_certificates() {
   return listener_.load_identity(directory.get_etcd_identity_path())
       .and_then([&] { return read_text_file(directory.get_etcd_trust_path()); })
       .map([this](const std::string& text) { endpoint_.set_certificate_authorities(text); });
+}
+
+void ApiServer::schedule_queue_check() {
+  queue_timer_.start(kQueueCheckInterval, [this] {
+    workers_.refuse_overdue_work(kMaxQueueDelay);
+    scan_workers_.refuse_overdue_work(kMaxQueueDelay);
+    schedule_queue_check();
+  });
 }
 
 void ApiServer::accept_request(HttpRequest request, ResponseCallback callback) {

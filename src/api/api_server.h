@@ -48,6 +48,8 @@ class ApiServer {
   };
 
   Result<void> load_certificates();
+  /// Answers the requests that wait too long for a worker, even if none becomes free.
+  void schedule_queue_check();
   void accept_request(HttpRequest request, ResponseCallback callback);
   Result<proto::TokenRecord> refresh_tokens(Session& session, const PendingRequest& pending);
   void dispatch_request(PendingRequest pending, const Result<proto::TokenRecord>& token);
@@ -62,6 +64,7 @@ class ApiServer {
   SessionPool scan_workers_;
   /// Has one thread, so that requests with invalid tokens occupy no worker and share one query.
   SessionPool token_fetcher_;
+  Timer queue_timer_;
   Lifetime lifetime_;
 };
 

@@ -10,6 +10,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <thread>
 #include <tuple>
@@ -49,11 +50,6 @@ std::optional<HttpResponse> describe_parse_error(const error_code& error) {
                          "the request is not HTTP/1.x: " + error.message());
   }
   return std::nullopt;
-}
-
-bool is_closed_by_peer(tcp::socket& socket) {
-  pollfd request{.fd = socket.native_handle(), .events = POLLRDHUP};
-  return ::poll(&request, 1, 0) > 0;
 }
 
 }  // namespace
@@ -105,6 +101,7 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
   }
 
   void close_socket() {
+    const std::scoped_lock lock(socket_mutex_);
     if (error_code ignored; socket_.is_open()) {
       std::ignore = socket_.close(ignored);
       --state_.connection_count;
@@ -114,6 +111,12 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
 
  private:
   using Completion = std::function<void(const error_code&, std::size_t)>;
+
+  bool is_abandoned() {
+    const std::scoped_lock lock(socket_mutex_);
+    pollfd request{.fd = socket_.native_handle(), .events = POLLRDHUP};
+    return !socket_.is_open() || ::poll(&request, 1, 0) > 0;
+  }
 
   Completion bind_step(void (Connection::*step)(const error_code&)) {
     return [self = shared_from_this(), step](const error_code& error, std::size_t /*size_bytes*/) {
@@ -149,16 +152,9 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
       return;
     }
     http::request<http::string_body>& request = parser_->get();
-    // The request may have waited in the socket of a paused monitor until its caller timed out.
-    if (request.method() != http::verb::get && is_closed_by_peer(socket_)) {
-      send_response(
-          make_error_response({ErrorCode::kUnavailable,
-                               "a change needs its connection to stay open until the response"}));
-      return;
-    }
     state_.handler({std::string(request.method_string()), std::string(request.target()),
                     std::move(request.body()), std::string(request[http::field::authorization]),
-                    std::string(request["Idempotency-Key"])},
+                    std::string(request["Idempotency-Key"]), [this] { return is_abandoned(); }},
                    [&context = state_.context, self = shared_from_this()](auto response) mutable {
                      // The move makes the listener's thread the one that destroys the connection.
                      asio::post(context, std::bind_front(&Connection::send_response,
@@ -215,6 +211,8 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
 
   State& state_;
   std::uint64_t connection_id_;
+  /// Keeps the listener's thread from closing the socket while a worker polls it.
+  std::mutex socket_mutex_;
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_stream_;
   asio::steady_timer timer_;

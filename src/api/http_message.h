@@ -2,6 +2,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <functional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -17,6 +18,9 @@ struct HttpRequest {
   /// The values of two headers, or empty.
   std::string authorization;
   std::string idempotency_key;
+  /// Returns whether the connection is closed or half-closed. It may be called on any thread, until
+  /// the ResponseCallback is called or destroyed.
+  std::function<bool()> is_abandoned;
 };
 
 struct HttpResponse {

@@ -1,5 +1,7 @@
 #include "api/operations.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "api/cluster_operations.h"
 #include "api/retries.h"
 #include "api/volume_operations.h"
@@ -17,6 +19,14 @@ const OperationTable& get_operations() {
 
 HttpResponse run_operation(const std::string& operation_id, const ApiCall& call) {
   call.session.set_user_name("token " + call.token.name());
+  call.session.set_caller_check([&]() -> Result<void> {
+    if (call.request.is_abandoned()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "a change needs its connection to stay open until the response");
+    }
+    return {};
+  });
+  const absl::Cleanup clear_check = [&] { call.session.set_caller_check(nullptr); };
   const auto run_attempt = [&, request_token = derive_request_token(call)] {
     call.session.set_next_request_token(request_token);
     return get_operations().at(operation_id)(call);

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "base/units.h"
+
 namespace kobalt {
 namespace {
 
@@ -51,11 +53,26 @@ void SessionPool::submit_work(Work work) {
     work(make_error(ErrorCode::kOverloaded, "{} requests are waiting already", kMaxQueuedCount));
     return;
   }
-  queue_.push_back(std::move(work));
+  queue_.push_back({std::move(work), TimePoint::clock::now()});
   if (queue_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
     threads_.emplace_back([this](const std::stop_token& stop_token) { run_worker(stop_token); });
   }
   condition_.notify_one();
+}
+
+void SessionPool::refuse_overdue_work(Duration max_delay) {
+  std::vector<Work> overdue;
+  {
+    const std::scoped_lock lock(mutex_);
+    const TimePoint now = TimePoint::clock::now();
+    for (; !queue_.empty() && now - queue_.front().submit_time > max_delay; queue_.pop_front()) {
+      overdue.push_back(std::move(queue_.front().work));
+    }
+  }
+  for (Work& work : overdue) {
+    work(make_error(ErrorCode::kOverloaded, "the request has waited {} for earlier ones",
+                    format_duration(max_delay)));
+  }
 }
 
 void SessionPool::set_monitor_addresses(std::vector<std::string> addresses) {
@@ -87,7 +104,7 @@ SessionPool::Work SessionPool::wait_for_work(const std::stop_token& stop_token) 
   if (queue_.empty() || stop_token.stop_requested()) {
     return nullptr;
   }
-  Work work = std::move(queue_.front());
+  Work work = std::move(queue_.front().work);
   queue_.pop_front();
   return work;
 }

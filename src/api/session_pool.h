@@ -28,10 +28,17 @@ class SessionPool {
 
   /// `work` runs inside this call if the queue is full.
   void submit_work(Work work);
+  /// Runs the work that has been queued for over `max_delay`, with an error, inside this call.
+  void refuse_overdue_work(Duration max_delay);
   /// Applies to the sessions that are opened from now on. Open ones learn the monitors themselves.
   void set_monitor_addresses(std::vector<std::string> addresses);
 
  private:
+  struct QueuedWork {
+    Work work;
+    TimePoint submit_time;
+  };
+
   void run_worker(const std::stop_token& stop_token);
   /// Returns null after a timeout, or if the pool is stopping.
   Work wait_for_work(const std::stop_token& stop_token);
@@ -41,7 +48,7 @@ class SessionPool {
   ClusterConfig config_;
   std::size_t max_thread_count_;
   std::condition_variable_any condition_;
-  std::deque<Work> queue_;
+  std::deque<QueuedWork> queue_;
   std::size_t idle_thread_count_ = 0;
   std::vector<std::jthread> threads_;
 };

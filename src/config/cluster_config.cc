@@ -258,8 +258,7 @@ Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::str
 Result<ClusterConfig> save_cluster_config(const ClusterConfig& config, const std::string& path) {
   const std::string text = format_cluster_config(config);
   return parse_cluster_config(text, path).and_then([&](const ClusterConfig& parsed) {
-    std::filesystem::create_directories(std::filesystem::absolute(path).parent_path());
-    return write_text_file(path, text).map([&] { return parsed; });
+    return write_durable_file(path, text).map([&] { return parsed; });
   });
 }
 

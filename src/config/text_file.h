@@ -16,6 +16,9 @@ Result<std::string> read_text_file(const std::filesystem::path& path);
 /// Replaces the file atomically: a concurrent reader sees either the old or the new content.
 Result<void> write_text_file(const std::filesystem::path& path, std::string_view text);
 
+/// Like write_text_file, but it creates missing directories, and flushes them and the file.
+Result<void> write_durable_file(const std::filesystem::path& path, std::string_view text);
+
 /// Like read_text_file, but fails with kPermissionDenied if other users can access the file.
 Result<std::string> read_private_file(const std::filesystem::path& path);
 

@@ -157,7 +157,8 @@ void Dashboard::search_volumes(std::string_view prefix, HttpServer::BodyCallback
 
 std::string Dashboard::format_metrics(bool is_leader) const {
   MetricsWriter writer;
-  writer.add_gauge("kobalt_monitor_leader", "1 while this monitor leads.", is_leader ? 1 : 0);
+  writer.add_gauge("kobalt_monitor_leader", "1 while this monitor leads, and etcd is current.",
+                   is_leader && !are_monitors_stale_ ? 1 : 0);
   return writer.get_text() + documents_.cluster_metrics;
 }
 
@@ -169,6 +170,7 @@ void Dashboard::poll_leader() {
 }
 
 void Dashboard::render_documents(Result<proto::ClusterOverview> overview) {
+  are_monitors_stale_ = get_error_code(overview) == ErrorCode::kStaleMonitors;
   auto documents = std::make_shared<Documents>();
   loop_.run_in_background(
       [renderer = renderer_, documents, overview = std::move(overview), now = loop_.get_time()] {

@@ -49,6 +49,7 @@ class Dashboard {
   /// Used by one background task at a time.
   std::shared_ptr<Renderer> renderer_;
   Documents documents_;
+  bool are_monitors_stale_ = false;
   /// The last that the leader sent. Until it has, no token is valid.
   std::optional<proto::TokenList> tokens_;
   Timer timer_;

@@ -51,8 +51,7 @@ Result<void> ServiceDirectory::save_service(const Service& service) const {
     }
     text += argument + " ";
   }
-  std::filesystem::create_directories(path_);
-  return write_text_file(path_ / service.unit_name, text + "\"\n");
+  return write_durable_file(path_ / service.unit_name, text + "\"\n");
 }
 
 Result<void> ServiceDirectory::check_argument_unused(const std::string& argument,

@@ -78,6 +78,20 @@ Result<proto::Empty> record_token(Leader& /*leader*/, ChangeDraft& draft,
   return {};
 }
 
+/// The credentials of the role kGateway are revoked even if that does not end the gateway's access.
+Result<proto::Empty> handle_revocation(Leader& leader, ChangeDraft& draft,
+                                       const proto::GatewayRevocation& revocation) {
+  return revoke_gateway(draft, revocation).and_then([&]() -> Result<proto::Empty> {
+    if (leader.get_gateways().is_unrestricted(revocation.gateway_name())) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} keeps its access, because it uses the role client; only a key rotation "
+                        "ends that. Its credentials of the role gateway are revoked",
+                        revocation.gateway_name());
+    }
+    return {};
+  });
+}
+
 }  // namespace
 
 void add_access_routes(RequestRouter& router) {
@@ -94,10 +108,7 @@ void add_access_routes(RequestRouter& router) {
                       [](Leader&, ChangeDraft& draft, const auto& request) {
                         return end_snapshot_access(draft, request).map(kMakeEmptyReply);
                       });
-  router.route_update(kRevokeGateway, Scope::kRecords,
-                      [](Leader&, ChangeDraft& draft, const auto& request) {
-                        return revoke_gateway(draft, request).map(kMakeEmptyReply);
-                      });
+  router.route_update(kRevokeGateway, Scope::kRecords, handle_revocation);
 }
 
 }  // namespace kobalt

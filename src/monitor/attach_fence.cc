@@ -85,7 +85,13 @@ void distribute_fence(Leader& leader, proto::AttachMode mode, proto::AttachVolum
     }));
     const Result<void> fence =
         mode == proto::ATTACH_FORCE ? check_fence(map, volume, is_unfenced) : Result<void>();
-    callback(fence.map([&] { return std::move(reply); }));
+    callback(fence.map([&] { return std::move(reply); }).map_error([&](Error error) {
+      error.message += fmt::format(
+          ". The other servers refuse that holder already, and the volume now belongs to {}; "
+          "repeat this command",
+          volume.holder());
+      return error;
+    }));
   };
   needs_round ? leader.get_distributor().distribute_generations(std::move(finish)) : finish();
 }

@@ -49,6 +49,8 @@ void handle_poll(Leader& leader, const proto::GatewayReport& report, Responder r
     responder.send_error(recorded.error());
     return;
   }
+  leader.get_gateways().record_role(report.gateway().name(),
+                                    responder.get_caller().role == PeerRole::kGateway);
   leader.get_command_relay().add_poll(report, std::move(responder));
 }
 

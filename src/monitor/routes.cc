@@ -244,6 +244,11 @@ void handle_link_report(Leader& leader, const proto::LinkReport& report, Respond
 
 void handle_overview(Leader& leader, const proto::GetOverviewRequest& request,
                      Responder responder) {
+  if (const Result<void> current = check_not_stale(leader.get_state().get_stale_reason());
+      !current) {
+    responder.send_error(current.error());
+    return;
+  }
   proto::ClusterOverview overview;
   *overview.mutable_status() = leader.get_status(0);
   overview.mutable_servers()->Swap(

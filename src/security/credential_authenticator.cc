@@ -47,6 +47,9 @@ std::unique_ptr<Stream> CredentialAuthenticator::secure_inbound_stream(
 }
 
 void CredentialAuthenticator::replace_credential(Credential credential) {
+  // Peers know a connection by the id in its handshake, and a gateway's previous id may be revoked.
+  const bool has_new_id =
+      credential.role == PeerRole::kGateway && credential.id != context_.credential->id;
   context_.credential = std::make_shared<Credential>(std::move(credential));
   std::list<AuthenticatedStream*>& streams = context_.other_streams;
   // A handler may destroy any stream, so the loop holds no iterator. Streams that the handlers open
@@ -55,7 +58,9 @@ void CredentialAuthenticator::replace_credential(Credential credential) {
     AuthenticatedStream& stream = *streams.front();
     streams.splice(streams.end(), streams, streams.begin());
     const KeyVersion version = stream.get_key_version();
-    if (version != 0 && !context_.credential->key_sets.contains(version)) {
+    if (has_new_id) {
+      stream.close_with_error({ErrorCode::kUnavailable, "the gateway has a new credential"});
+    } else if (version != 0 && !context_.credential->key_sets.contains(version)) {
       stream.close_with_error(
           {ErrorCode::kUnavailable, fmt::format("key version {} is retired", version)});
     }

@@ -2,13 +2,15 @@
 
 import contextlib
 import socket
+import time
 
 import nbd
 import pytest
 from api_client import ApiClient
-from dev_cluster import MIB
+from dev_cluster import MIB, wait_until
 from verified_load import NEW_BLOCK, connect_nbd, write_range
 
+WORKER_COUNT = 64
 KEY_HEADER = {"Idempotency-Key": "1"}
 
 
@@ -94,6 +96,32 @@ def test_change_on_a_closed_connection_is_not_executed(cluster, api):
     assert api.list_names("/v1/volumes") == ["disk"]
 
 
+def test_change_without_a_key_is_not_executed_once_its_caller_has_left(start_cluster):
+    cluster = start_cluster(servers=3, monitors=3)
+    api = ApiClient(cluster)
+    for name in ("disk", "attached"):
+        cluster.create_volume(name, MIB)
+    handle = connect_nbd(cluster.attach_volume("attached"))
+    leader_name = cluster.find_leader_name()
+    leader_index = cluster.get_names("monitor").index(leader_name)
+    api.url = api.settings["urls"][leader_index - 1]
+    paused_names = (leader_name, *cluster.get_names("etcd"))
+    with contextlib.ExitStack() as stack:
+        cluster.pause_processes(*paused_names)
+        connections = [
+            stack.enter_context(contextlib.closing(api.start_request(*request)))
+            for request in (("DELETE", "/v1/volumes/disk"), ("POST", "/v1/volumes/attached/detach"))
+        ]
+        # The monitor reads the requests, and waits for a leader.
+        time.sleep(1)
+        for connection in connections:
+            socket.socket.shutdown(connection.sock, socket.SHUT_WR)
+        cluster.resume_processes(*paused_names)
+        assert [connection.getresponse().status for connection in connections] == [503, 503]
+    assert len(cluster.query_json("volume", "list")) == 2
+    write_range(handle, 0, NEW_BLOCK)
+
+
 def test_key_does_not_hide_a_detach_from_the_wrong_gateway(cluster, api):
     cluster.create_volume("disk", MIB)
     cluster.attach_volume("disk")
@@ -142,3 +170,30 @@ def test_may_exist_refuses_a_clone_of_a_trashed_volume_of_the_same_name(cluster,
     cluster.run_kobalt("volume", "trash", "template")
     create_template()
     assert api.run_refused("POST", path, body) == (409, "already_exists")
+
+
+def test_waiting_requests_do_not_block_the_api(start_cluster):
+    cluster = start_cluster(servers=5, disks=1, partitions=16)
+    api = ApiClient(cluster)
+    write_range(connect_nbd(cluster.create_and_attach_volume(MIB, "template")), 0, NEW_BLOCK)
+    cluster.run_kobalt("snapshot", "create", "template@base")
+    cluster.run_kobalt("volume", "clone", "template@base", "disk")
+    cluster.attach_volume("disk")
+    cluster.kill_processes(*cluster.locate_replicas(0)[:2])
+
+    def get_query_status():
+        return api.send_request("GET", "/v1/volumes/template").status
+
+    def start_flatten():
+        connection = api.start_request("POST", "/v1/volumes/disk/flatten", None, KEY_HEADER)
+        stack.enter_context(contextlib.closing(connection))
+
+    def occupy_another_worker():
+        start_flatten()
+        return get_query_status() == 503
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(WORKER_COUNT):
+            start_flatten()
+        wait_until(occupy_another_worker, "every worker waits, and a query is refused")
+    wait_until(lambda: get_query_status() == 200, "the closed connections free their workers")

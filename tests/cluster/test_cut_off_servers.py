@@ -55,3 +55,13 @@ def test_server_recovers_without_a_peer_that_cannot_open_connections(cluster, ha
     cluster.kill_processes(restarted_name)
     cluster.start_processes(restarted_name)
     assert read_range(handle, 0, BLOCK_BYTES) == OLD_BLOCK
+
+
+def test_failed_forced_attach_says_whether_it_has_taken_the_volume(start_cluster):
+    cluster = start_cluster(servers=5, disks=1, partitions=16, gateways=2)
+    write_range(connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES)), 0, OLD_BLOCK)
+    cluster.pause_processes(*cluster.locate_replicas(0)[:2])
+    message = cluster.run_refused("volume", "attach", "disk", *SECOND_GATEWAY, "--force")
+    # The attach is committed only if it precedes the detection of the servers' failure.
+    is_taken = cluster.query_json("volume", "info", "disk")["holder"] == "gateway-2"
+    assert ("now belongs to gateway-2" in message) == is_taken, message

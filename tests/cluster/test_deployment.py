@@ -378,3 +378,39 @@ def test_join_refuses_disk_or_machine_of_another_cluster(deployment, start_clust
     assert "belongs to cluster" in deployment.join_machine(machine, "client", check=False).stderr
     process = deployment.run_kobalt(machine, "cluster", "init", "--monitor=127.0.0.1", check=False)
     assert "already belongs to a cluster" in process.stderr
+
+
+def test_join_refuses_a_label_that_the_server_could_not_register(deployment):
+    deployment.initialize_cluster(monitor_count=1)
+    create_disk(deployment.directory / "disk-1")
+    address, _, disk = deployment.get_server_arguments(1)
+    for option in ("--host", "--rack"):
+        for label in (os.fsdecode(b"caf\xe9"), "\x1b[2J", "x" * 256):
+            arguments = (address, disk, "--id=1", option, label)
+            process = deployment.join_machine("refused", "server", *arguments, check=False)
+            assert process.returncode == 1
+            assert "without control characters" in process.stderr
+            assert not (deployment.directory / "refused").exists()
+
+
+def test_join_flushes_each_file_before_it_gets_its_name(deployment):
+    deployment.initialize_cluster(monitor_count=1)
+    invitation_path, trace_path = (
+        deployment.directory / "invitation",
+        deployment.directory / "trace",
+    )
+    machine_directory = deployment.directory.resolve() / "hypervisor"
+    deployment.run_kobalt("admin", "cluster", "invite", "client", invitation_path)
+    run_command(
+        *("strace", "-y", "-s", 4096, "-e", "trace=fsync,/^rename", "-o", trace_path),
+        *(BIN_DIRECTORY / "kobalt", "--config", machine_directory / "kobalt.toml"),
+        *("cluster", "join", invitation_path),
+    )
+    trace = trace_path.read_text()
+    paths = [path for path in machine_directory.rglob("*") if path.is_file()]
+    assert {"kobalt.toml", "kobalt-gateway"} < {path.name for path in paths}
+    for path in paths:
+        before_rename, after_rename = trace.split(f'"{path}"')
+        assert f"<{path}." in before_rename, path
+        assert f"<{path.parent}>" in after_rename, path
+    assert f"<{machine_directory.parent}>" in trace

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from dev_cluster import MIB, TIMEOUT_SECONDS, wait_until
+from monitoring_support import fetch_document, scrape_metrics
 from test_deployment import Deployment
 
 
@@ -147,3 +148,18 @@ def test_erased_etcd_does_not_deny_a_volume(start_cluster):
     wait_until(cluster.get_status, "the monitor leads")
     for command in ("volume info disk", "volume list", "volume delete disk --if-exists"):
         assert "etcd was erased" in cluster.run_refused(*command.split()), command
+
+
+def test_erased_etcd_is_not_shown_as_a_stall(start_cluster):
+    cluster = start_cluster(servers=3)
+    cluster.create_volume("disk", 8 * MIB)
+    cluster.stop_processes("etcd-1")
+    shutil.rmtree(cluster.directory / "etcd-1")
+    cluster.try_start_processes("etcd-1", "--timeout=3s")
+    cluster.wait_for_status_error("cluster recover")
+    assert "cluster recover" in cluster.run_refused("top")
+    wait_until(
+        lambda: "cluster recover" in fetch_document(cluster, "monitor-1", "/status.json")[1],
+        "the status page names the remedy",
+    )
+    assert scrape_metrics(cluster, "monitor-1")["kobalt_monitor_leader"] == 0

@@ -16,7 +16,7 @@ from disk_steps import (
     run_server,
     wait_for_disk_state,
 )
-from verified_load import connect_nbd, write_range
+from verified_load import connect_nbd, read_range, write_range
 
 VOLUME_BYTES = 32 * MIB
 HOLDERS = ("server-1", "server-2")
@@ -60,6 +60,21 @@ def test_late_and_renamed_disks_of_both_holders_return(start_cluster, start_load
     cluster.check_replicas_identical()
     load.verify_volume()
     assert count_formats(cluster) == format_count
+
+
+def test_disk_that_is_missing_at_the_start_is_rebuilt_before_the_rebuild_delay(start_cluster):
+    cluster = start_cluster(servers=4, disk_size="128M", partitions=64, rebuild_delay="1h")
+    handle = connect_nbd(cluster.create_and_attach_volume(VOLUME_BYTES))
+    data = os.urandom(VOLUME_BYTES)
+    write_range(handle, 0, data)
+    command_line = get_command_line(cluster, "server-1")
+    cluster.stop_processes("server-1")
+    cluster.get_disk_paths("server-1")[0].unlink()
+    with run_server(command_line, cluster.directory / "logs/server-1.log"):
+        wait_until(lambda: len(cluster.list_servers()["server-1"]["disks"]) == 1, "its release")
+        cluster.check_replicas_identical()
+        is_intact = read_range(handle, 0, VOLUME_BYTES) == data
+    assert is_intact
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 #include "monitor/gateways/gateway_authorizer.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "base/layers.h"
 #include "base/map_lookup.h"
@@ -23,25 +24,59 @@ Result<proto::VolumeInfo> describe_snapshot(const ChangeDraft& draft, const std:
   return attach_snapshot(draft, request).map([](const auto& reply) { return reply.volume(); });
 }
 
-Result<void> set_snapshot_grant(ChangeDraft& draft, const proto::GatewayAccessRequest& request,
-                                const proto::VolumeInfo& snapshot, bool is_granted) {
-  proto::VolumeRecord volume = *draft.find_volume(snapshot.volume_id());
-  const GatewayId gateway_id = compute_gateway_id(request.gateway_name());
-  if (has_grant(volume, gateway_id, snapshot.snapshot_id()) == is_granted) {
-    return {};
-  }
-  if (is_granted) {
-    proto::AccessGrant& grant = *volume.add_grants();
-    grant.set_gateway_id(gateway_id);
-    grant.set_snapshot_id(snapshot.snapshot_id());
-  } else {
-    volume.mutable_grants()->erase(std::ranges::find_if(volume.grants(), [&](const auto& grant) {
-      return grant.gateway_id() == gateway_id && grant.snapshot_id() == snapshot.snapshot_id();
-    }));
-  }
+Result<void> store_grants(ChangeDraft& draft, const proto::GatewayAccessRequest& request,
+                          proto::VolumeRecord volume) {
   return check_not_superseded(draft, volume, request.known_sequence()).map([&] {
     record_command(draft, volume, 0);
     draft.put_volume(volume);
+  });
+}
+
+/// Ends the gateway's grant of `snapshot`, which has the request's name, and of the snapshots of
+/// trashed volumes that it attached under that name. Returns whether there was one.
+Result<bool> end_snapshot_grants(ChangeDraft& draft, const proto::GatewayAccessRequest& request,
+                                 const proto::VolumeInfo& snapshot) {
+  const GatewayId gateway_id = compute_gateway_id(request.gateway_name());
+  std::vector<VolumeId> volume_ids{snapshot.volume_id()};
+  for (const auto& [name, volume_id] : draft.get_state().get_trash()) {
+    volume_ids.push_back(volume_id);
+  }
+  bool has_ended = false;
+  for (const VolumeId volume_id : volume_ids) {
+    const proto::VolumeRecord* found = draft.find_volume(volume_id);
+    const auto is_ended = [&](const proto::AccessGrant& grant) {
+      return grant.gateway_id() == gateway_id && grant.snapshot_id() != 0 &&
+             (volume_id == snapshot.volume_id() ? grant.snapshot_id() == snapshot.snapshot_id()
+                                                : grant.attached_name() == request.name());
+    };
+    if (found == nullptr || std::ranges::none_of(found->grants(), is_ended)) {
+      continue;
+    }
+    proto::VolumeRecord volume = *found;
+    auto& grants = *volume.mutable_grants();
+    grants.erase(std::remove_if(grants.begin(), grants.end(), is_ended), grants.end());
+    if (const Result<void> stored = store_grants(draft, request, std::move(volume)); !stored) {
+      return forward_error(stored);
+    }
+    has_ended = true;
+  }
+  return has_ended;
+}
+
+Result<void> add_snapshot_grant(ChangeDraft& draft, const proto::GatewayAccessRequest& request,
+                                const proto::VolumeInfo& snapshot) {
+  proto::VolumeRecord volume = *draft.find_volume(snapshot.volume_id());
+  const GatewayId gateway_id = compute_gateway_id(request.gateway_name());
+  if (has_grant(volume, gateway_id, snapshot.snapshot_id())) {
+    return {};
+  }
+  proto::AccessGrant& grant = *volume.add_grants();
+  grant.set_gateway_id(gateway_id);
+  grant.set_snapshot_id(snapshot.snapshot_id());
+  grant.set_attached_name(request.name());
+  // The gateway has ended its export of a trashed volume's snapshot of this name.
+  return end_snapshot_grants(draft, request, {}).and_then([&](bool /*has_ended*/) {
+    return store_grants(draft, request, std::move(volume));
   });
 }
 
@@ -136,7 +171,7 @@ Result<void> GatewayAuthorizer::permit_attach(ChangeDraft& draft,
   const Result<void> finalized = check_finalized(draft, "a gateway's credential");
   if (is_snapshot_name(request.name())) {
     return describe_snapshot(draft, request.name()).and_then([&](const auto& snapshot) {
-      return finalized ? set_snapshot_grant(draft, request, snapshot, true) : finalized;
+      return finalized ? add_snapshot_grant(draft, request, snapshot) : finalized;
     });
   }
   const TimePoint now = loop_.get_time();
@@ -155,15 +190,17 @@ Result<void> GatewayAuthorizer::permit_attach(ChangeDraft& draft,
 }
 
 Result<void> end_snapshot_access(ChangeDraft& draft, const proto::GatewayAccessRequest& request) {
-  const Result<proto::VolumeInfo> snapshot = describe_snapshot(draft, request.name());
-  if (!snapshot || snapshot->snapshot_id() == 0 ||
-      !has_grant(*draft.find_volume(snapshot->volume_id()),
-                 compute_gateway_id(request.gateway_name()), snapshot->snapshot_id())) {
-    return make_error(ErrorCode::kNotFound,
-                      "snapshot {} is not attached to a restricted gateway named {}",
-                      quote_text(request.name()), quote_text(request.gateway_name()));
-  }
-  return set_snapshot_grant(draft, request, *snapshot, false);
+  const proto::VolumeInfo snapshot =
+      describe_snapshot(draft, request.name()).value_or(proto::VolumeInfo());
+  return end_snapshot_grants(draft, request, snapshot)
+      .and_then([&](bool has_ended) -> Result<void> {
+        if (!has_ended) {
+          return make_error(ErrorCode::kNotFound,
+                            "snapshot {} is not attached to a restricted gateway named {}",
+                            quote_text(request.name()), quote_text(request.gateway_name()));
+        }
+        return {};
+      });
 }
 
 Result<void> revoke_gateway(ChangeDraft& draft, const proto::GatewayRevocation& revocation) {

@@ -25,6 +25,15 @@ class GatewayTable {
   /// Fails if the table is full. An empty `version` keeps the known one.
   Result<void> record_contact(const proto::GatewayIdentity& gateway, const std::string& version);
 
+  /// Notes the role of a gateway whose contact was just recorded.
+  void record_role(const std::string& name, bool is_restricted) {
+    entries_.at(name).is_unrestricted = !is_restricted;
+  }
+  /// Returns whether the gateway last reported with another role than kGateway.
+  [[nodiscard]] bool is_unrestricted(const std::string& name) const {
+    return entries_.contains(name) && entries_.at(name).is_unrestricted;
+  }
+
   [[nodiscard]] Liveness get_liveness(const proto::GatewayIdentity& gateway) const;
   /// Returns the number of running gateways with this name.
   [[nodiscard]] std::size_t count_running(const std::string& name) const;
@@ -38,6 +47,7 @@ class GatewayTable {
  private:
   struct Entry {
     std::string version;
+    bool is_unrestricted = false;
     /// By lock id.
     absl::btree_map<std::uint64_t, Duration> contact_times;
   };

@@ -24,6 +24,8 @@ constexpr Duration kSuspicionTimeout = 5s;
 constexpr Duration kMaxDrainDelay = 30s;
 /// Below kNearlyFullFraction, at which an automatic drain is cancelled.
 constexpr double kMaxFillForAutomaticDrain = 0.8;
+/// How long a disk that was missing at its server's start is awaited before its rebuild.
+constexpr Duration kUnseenDiskDelay = 30s;
 constexpr std::size_t kMaxImpairedServers = 256;
 /// A smaller change of a server's capacity is not worth moving partitions.
 constexpr double kWeightTolerance = 0.02;
@@ -83,10 +85,11 @@ void DiskPolicy::assess_absent_disks() {
     ServerAssessment& assessment = tracker_.edit_assessment(server_id);
     const Duration absence = assessment.disk_outage.get_total();
     const auto may_return = [&](const proto::DiskReport& disk) {
+      const Duration delay = disk.is_unseen() ? std::min(options_.rebuild_delay, kUnseenDiskDelay)
+                                              : options_.rebuild_delay;
       return is_absent(disk) && disk.condition() != proto::DISK_FAILED &&
              !is_draining(record, disk.disk_id()) &&
-             (std::min(absence, tracker_.get_time_since_maintenance(server_id)) <
-                  options_.rebuild_delay ||
+             (std::min(absence, tracker_.get_time_since_maintenance(server_id)) < delay ||
               is_mass_outage || record.is_in_maintenance());
     };
     // By the failure timeout, the servers that failed at the same moment are known to have.

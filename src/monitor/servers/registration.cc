@@ -1,11 +1,11 @@
 #include "monitor/servers/registration.h"
 
-#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <limits>
 
+#include "base/label.h"
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "base/units.h"
@@ -14,7 +14,6 @@
 namespace kobalt {
 namespace {
 
-constexpr std::size_t kMaxLabelBytes = 255;
 constexpr int kMaxDiskCount = 256;
 
 bool have_equal_positions(const DiskStates& left, const DiskStates& right) {
@@ -25,12 +24,9 @@ bool have_equal_positions(const DiskStates& left, const DiskStates& right) {
 }
 
 Result<void> validate_description(const proto::RegisterServerRequest& request) {
-  const auto is_valid = [](const std::string& label) {
-    return label.size() <= kMaxLabelBytes && std::ranges::none_of(label, absl::ascii_iscntrl);
-  };
-  if (request.address().empty() || request.host().empty() || !is_valid(request.address()) ||
-      !is_valid(request.host()) || !is_valid(request.rack()) || !is_valid(request.machine_id()) ||
-      request.disks_size() > kMaxDiskCount) {
+  if (request.address().empty() || request.host().empty() || !is_valid_label(request.address()) ||
+      !is_valid_label(request.host()) || !is_valid_label(request.rack()) ||
+      !is_valid_label(request.machine_id()) || request.disks_size() > kMaxDiskCount) {
     return make_error(ErrorCode::kInvalidArgument,
                       "server_id={} needs an address and a host, labels of at most {} bytes "
                       "without control characters, and at most {} disks",

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/monitor_set.h"
+#include "protocol/messages/gateway_methods.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -73,6 +74,16 @@ void MonitorChannel::send_attempt(CallId call_id) {
     set_addresses(monitors->addresses);
   }
   Call& call = calls_.at(call_id);
+  // After the sequence is read, so that any command that follows the caller's timeout supersedes
+  // this one.
+  if (command_guard_ && !call.is_reading_sequence &&
+      (call.encoder || call.method_id == kCallGateway.id)) {
+    if (const Result<void> awaited = command_guard_(); !awaited) {
+      call.retry_timer.start(
+          {}, [this, call_id, awaited] { finish_call(call_id, forward_error(awaited)); });
+      return;
+    }
+  }
   channels_[leader_index_]->send_request(
       call.is_reading_sequence ? kGetSequence.id : call.method_id,
       {call.is_reading_sequence ? ByteSpan() : to_byte_span(call.request)},

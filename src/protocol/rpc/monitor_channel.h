@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -29,6 +30,8 @@ namespace kobalt {
 /// first, and starts again after kConflict while the call lasts.
 class MonitorChannel {
  public:
+  using CommandGuard = std::function<Result<void>()>;
+
   /// `addresses` is not empty. See also RpcContext::monitors.
   MonitorChannel(const RpcContext& context, const std::vector<std::string>& addresses);
 
@@ -47,6 +50,10 @@ class MonitorChannel {
     start_call(method.id, request.SerializeAsString(), std::move(encoder), timeout,
                make_reply_parser<Reply>(std::move(callback)));
   }
+
+  /// Sets a check that precedes each attempt of a gateway's command, or of one whose sequence the
+  /// channel reads, and whose error ends the call. It tells whether the caller still waits.
+  void set_command_guard(CommandGuard guard) { command_guard_ = std::move(guard); }
 
   /// From now on, a monitor of Release::kPrevious counts as unavailable, whatever it replies.
   void ignore_outdated_monitors() { ignores_outdated_monitors_ = true; }
@@ -93,6 +100,7 @@ class MonitorChannel {
   /// The presumed leader.
   std::size_t leader_index_ = 0;
   bool ignores_outdated_monitors_ = false;
+  CommandGuard command_guard_;
   std::map<CallId, Call> calls_;
   CallId last_call_id_ = 0;
 };

@@ -180,6 +180,7 @@ proto::DiskHeartbeat DiskSet::build_heartbeat() const {
   });
   for (const proto::DiskState& state : registration_.disks()) {
     const Disk* disk = find_device(state.disk_id());
+    const bool is_unseen = disk == nullptr;
     // A disk that has not been seen was probably at a path that now has none.
     if (const auto vacant = std::ranges::find(unregistered, 0U, &Disk::get_disk_id);
         disk == nullptr && vacant != unregistered.end()) {
@@ -194,6 +195,7 @@ proto::DiskHeartbeat DiskSet::build_heartbeat() const {
     }
     report.set_disk_id(state.disk_id());
     report.set_is_registered(true);
+    report.set_is_unseen(is_unseen);
     if (report.capacity_bytes() == 0) {
       report.set_capacity_bytes(state.capacity_bytes());
       report.set_used_bytes(state.used_bytes());
