@@ -1,6 +1,7 @@
 """Flattens that cannot complete, and the backups of a flattened clone."""
 
 import random
+import time
 
 import pytest
 from dev_cluster import BLOCK_BYTES, MIB, wait_until
@@ -21,6 +22,17 @@ def create_clone(cluster, size_bytes):
     cluster.run_kobalt("snapshot", "create", "template@base")
     cluster.run_kobalt("volume", "clone", "template@base", "disk")
     return contents
+
+
+def test_bandwidth_limit_applies_to_a_flatten(cluster):
+    contents = create_clone(cluster, 16 * MIB)
+    cluster.run_kobalt("volume", "limit", "disk", "--bandwidth", "4M")
+    start_time = time.monotonic()
+    cluster.run_kobalt("volume", "flatten", "disk")
+    assert len(contents) / (time.monotonic() - start_time) < 5 * MIB
+    cluster.run_kobalt("volume", "limit", "disk", "--bandwidth", "0")
+    cluster.run_kobalt("snapshot", "delete", "template@base")
+    check_contents(cluster, "disk", contents)
 
 
 def test_flatten_without_space_fails_and_can_be_repeated(cluster):

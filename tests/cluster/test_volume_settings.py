@@ -2,7 +2,7 @@
 
 import time
 
-from dev_cluster import BLOCK_BYTES, GIB, MIB
+from dev_cluster import BLOCK_BYTES, GIB, MIB, wait_until
 from verified_load import NEW_BLOCK, connect_nbd, read_range, write_range
 
 VOLUME_BYTES = 32 * MIB
@@ -84,3 +84,20 @@ def test_bandwidth_limit_applies_to_the_export_of_a_snapshot(start_cluster):
     start_time = time.monotonic()
     cluster.run_kobalt("volume", "export", "disk@base", cluster.directory / "export.raw")
     assert VOLUME_BYTES / (time.monotonic() - start_time) < 5 * MIB
+
+
+def test_changed_limit_applies_to_an_attached_snapshot(start_cluster):
+    def measure_read_seconds():
+        start_time = time.monotonic()
+        for _ in range(4):
+            read_range(handle, 0, MIB)
+        return time.monotonic() - start_time
+
+    cluster = start_cluster(servers=3)
+    cluster.create_volume("disk", VOLUME_BYTES)
+    cluster.run_kobalt("snapshot", "create", "disk@base")
+    handle = connect_nbd(cluster.attach_volume("disk@base"))
+    cluster.run_kobalt("volume", "limit", "disk", "--bandwidth", "1M")
+    wait_until(lambda: measure_read_seconds() > 2.5, "the limit applies")
+    cluster.run_kobalt("volume", "limit", "disk", "--bandwidth", "0")
+    wait_until(lambda: measure_read_seconds() < 2.5, "the limit is removed")

@@ -32,6 +32,9 @@ AttachedVolume::AttachedVolume(ClientContext& context, const proto::VolumeInfo& 
       drain_timer_(attachment_.get_loop()) {
   attachment_.set_settings_handler(std::bind_front(&AttachedVolume::apply_settings, this));
   apply_settings(volume);
+  if (volume.snapshot_id() != 0) {
+    limit_poller_.emplace(context, volume, std::bind_front(&AttachedVolume::apply_limits, this));
+  }
 }
 
 void AttachedVolume::apply_settings(const proto::VolumeInfo& volume) {
@@ -39,16 +42,24 @@ void AttachedVolume::apply_settings(const proto::VolumeInfo& volume) {
   if (std::exchange(size_bytes_, volume.size_bytes()) < volume.size_bytes() && resize_handler_) {
     resize_handler_();
   }
-  if (!is_detaching_) {
-    admission_.set_limits(volume.limits());
-  }
   if (volume.is_flattening() && blocks_.uses_origin() && !flattener_ && !is_detaching_) {
     flattener_.emplace(blocks_, writer_, size_bytes_);
   } else if (volume.is_flattening() && flattener_) {
     flattener_->resume_after_failure();
   }
+  apply_limits(volume.limits());
   if (settings_handler_) {
     settings_handler_(volume);
+  }
+}
+
+void AttachedVolume::apply_limits(const proto::VolumeLimits& limits) {
+  if (is_detaching_) {
+    return;
+  }
+  admission_.set_limits(limits);
+  if (flattener_) {
+    flattener_->set_limits(limits);
   }
 }
 

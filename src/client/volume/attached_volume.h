@@ -10,6 +10,7 @@
 #include "client/volume/discarder.h"
 #include "client/volume/flattener.h"
 #include "client/volume/range_transfer.h"
+#include "client/volume/snapshot_limit_poller.h"
 #include "client/volume/volume.h"
 
 namespace kobalt {
@@ -86,6 +87,7 @@ class AttachedVolume final : public Volume {
                                               Callback<T>& callback);
 
   void apply_settings(const proto::VolumeInfo& volume);
+  void apply_limits(const proto::VolumeLimits& limits);
   void request_detach(DetachKind kind, Callback<void> callback);
   void stop_before_detach();
   void drain_before_detach();
@@ -102,6 +104,7 @@ class AttachedVolume final : public Volume {
   Discarder discarder_;
   AllocationReader allocation_;
   std::optional<Flattener> flattener_;
+  std::optional<SnapshotLimitPoller> limit_poller_;
   VolumeMeter meter_;
   std::uint64_t size_bytes_ = 0;
   std::uint64_t pending_count_ = 0;

@@ -17,6 +17,9 @@ constexpr Duration kRetryDelay = std::chrono::seconds(5);
 Flattener::Flattener(CloneOverlay& blocks, BlockWriter& writer, std::uint64_t size_bytes)
     : blocks_(blocks),
       writer_(writer),
+      admission_(
+          blocks.get_attachment().get_loop(),
+          {kMaxRunningChunks, blocks.get_attachment().get_chunks().cluster.get_base_round_trip()}),
       chunk_count_(count_chunks(size_bytes)),
       retry_timer_(blocks.get_attachment().get_loop()) {
   start_chunks();
@@ -25,6 +28,7 @@ Flattener::Flattener(CloneOverlay& blocks, BlockWriter& writer, std::uint64_t si
 void Flattener::stop_copying(Task task) {
   is_stopped_ = true;
   stop_task_ = std::move(task);
+  admission_.set_limits({});
   start_chunks();
 }
 
@@ -78,10 +82,22 @@ void Flattener::list_next_range() {
 }
 
 void Flattener::copy_pieces(ChunkIndex chunk_index, std::vector<BlockRange> pieces) {
-  if (pieces.empty() || is_stopped_ || has_failed()) {
-    if (!pieces.empty()) {
-      remaining_chunks_.push_back(chunk_index);
-    }
+  if (pieces.empty()) {
+    finish_chunk(chunk_index, {});
+    return;
+  }
+  const auto size_bytes = static_cast<std::uint32_t>(pieces.back().block_count * kBlockBytes);
+  admission_.submit_work({size_bytes}, [this, chunk_index, pieces = std::move(pieces)](
+                                           const AdmissionQueue::Ticket& ticket) mutable {
+    // kMaxRunningChunks already bounds the depth.
+    admission_.finish_work(ticket);
+    copy_last_piece(chunk_index, std::move(pieces));
+  });
+}
+
+void Flattener::copy_last_piece(ChunkIndex chunk_index, std::vector<BlockRange> pieces) {
+  if (is_stopped_ || has_failed()) {
+    remaining_chunks_.push_back(chunk_index);
     finish_chunk(chunk_index, {});
     return;
   }

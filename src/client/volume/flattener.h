@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/clone/clone_overlay.h"
+#include "client/volume/admission_queue.h"
 #include "client/volume/block_writer.h"
 
 namespace kobalt {
@@ -16,6 +17,12 @@ class Flattener {
   /// It replaces the `task` of an earlier call, and may be null.
   void stop_copying(Task task);
   void resume_after_failure();
+  /// The copies have a budget of their own, so that no request of the guest waits behind them.
+  void set_limits(const proto::VolumeLimits& limits) {
+    if (!is_stopped_) {
+      admission_.set_limits(limits);
+    }
+  }
   [[nodiscard]] bool is_copying() const { return running_count_ > 0; }
 
  private:
@@ -23,6 +30,7 @@ class Flattener {
   void start_chunks();
   void list_next_range();
   void copy_pieces(ChunkIndex chunk_index, std::vector<BlockRange> pieces);
+  void copy_last_piece(ChunkIndex chunk_index, std::vector<BlockRange> pieces);
   /// Continues after the origin's `piece` failed with `error`, without the blocks that the clone
   /// has overwritten, among which may be the damaged one.
   void copy_absent_blocks(ChunkIndex chunk_index, BlockRange piece, std::vector<BlockRange> pieces,
@@ -32,6 +40,7 @@ class Flattener {
 
   CloneOverlay& blocks_;
   BlockWriter& writer_;
+  AdmissionQueue admission_;
   ChunkIndex chunk_count_;
   /// The first chunk that no listing has covered.
   ChunkIndex next_chunk_ = 0;
