@@ -20,4 +20,4 @@
   `test_destination_takes_over_from_a_holder_that_died_before_the_migration` and
   `test_holder_that_missed_the_start_of_a_migration_continues`.
 - **Cost.** Concurrent writes of the same bytes run one at a time. The requests of a fenced gateway that has lost
-  its lease fail only when it reaches a monitor.
+  its lease fail only when a monitor or a server tells it that the fence is permanent.

@@ -72,6 +72,7 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kSealChunk.id, kGateways},
     {kReportDiskPositions.id, kGateways},
     {kHintRepair.id, kGateways | kServers},
+    {kCheckFence.id, kGateways},
     {kAddDisk.id, kAdmins},
     {kEchoServer.id, kServers | kGateways},
     {kStageUpdate.id, kMonitors},

@@ -78,6 +78,15 @@ Result<void> ClusterView::admit_generation(VolumeId volume_id, Generation genera
   return {};
 }
 
+Result<void> ClusterView::check_fence(VolumeId volume_id, Generation exclusive_generation) const {
+  if (is_deleted(volume_id) ||
+      generations_.get_exclusive_generation(volume_id) > exclusive_generation) {
+    return make_error(ErrorCode::kFenced, "exclusive_generation={} of volume_id={} has ended",
+                      exclusive_generation, volume_id);
+  }
+  return {};
+}
+
 Result<void> ClusterView::admit_snapshot_read(VolumeId volume_id, const LayerSet& layers) const {
   if (is_deleted(volume_id) || (!get_layer_map(volume_id).preserves_reads(layers) &&
                                 !is_mutated("snapshot_read_after_deletion"))) {

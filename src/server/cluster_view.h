@@ -67,6 +67,8 @@ class ClusterView {
 
   /// Rule R3: fails with kFenced if a later generation is known, and otherwise remembers this one.
   Result<void> admit_generation(VolumeId volume_id, Generation generation);
+  /// See kCheckFence.
+  [[nodiscard]] Result<void> check_fence(VolumeId volume_id, Generation exclusive_generation) const;
   /// Fails with kFenced if `layers` were those of a snapshot that has been deleted.
   [[nodiscard]] Result<void> admit_snapshot_read(VolumeId volume_id, const LayerSet& layers) const;
 

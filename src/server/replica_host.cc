@@ -124,6 +124,12 @@ void ReplicaHost::register_map_methods() {
         {request.partition_ids().data(), static_cast<std::size_t>(request.partition_ids_size())});
     responder.send_reply(proto::Empty());
   });
+  rpc_server_.register_method(kCheckFence, [&view](const auto& request, Responder responder) {
+    responder.send_result(
+        view.check_fence(request.volume_id(), request.exclusive_generation()).map([] {
+          return proto::Empty();
+        }));
+  });
   rpc_server_.register_method(kAddDisk, [this](const auto& request, Responder responder) {
     disk_controller_.add_disk(request, std::move(responder));
   });

@@ -114,7 +114,7 @@ def test_holder_that_missed_the_start_of_a_migration_continues(start_cluster, ha
     assert read_range(connect_nbd(share_volume(cluster)), 0, BLOCK_BYTES) == OLD_BLOCK
     if has_destination_left:
         cluster.run_kobalt("volume", "detach", "disk", "--gateway", "gateway-2")
-    # The source learns from the servers that it is fenced, and cannot ask why.
+    # The source learns from the servers that it is fenced, but not permanently.
     cluster.kill_processes("monitor-1")
     cluster.resume_processes("gateway-1")
     cookie = start_write(source, 0, NEW_BLOCK)
@@ -122,6 +122,23 @@ def test_holder_that_missed_the_start_of_a_migration_continues(start_cluster, ha
     cluster.start_processes("monitor-1")
     assert is_completed(source, cookie, TIMEOUT_SECONDS)
     assert read_range(source, 0, BLOCK_BYTES) == NEW_BLOCK
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["exclusive", "shared"])
+def test_fenced_gateway_fails_requests_without_monitors(start_cluster, is_shared):
+    cluster = start_cluster(servers=3, gateways=3)
+    handles = [connect_nbd(cluster.create_and_attach_volume(VOLUME_BYTES))]
+    if is_shared:
+        handles.append(connect_nbd(share_volume(cluster)))
+    for handle in handles:
+        write_range(handle, 0, OLD_BLOCK)
+    cluster.pause_processes(*GATEWAY_NAMES)
+    cluster.attach_volume("disk", "--gateway", "gateway-3", "--force")
+    cluster.kill_processes("monitor-1")
+    cluster.resume_processes(*GATEWAY_NAMES)
+    for handle in handles:
+        cookie = start_write(handle, 0, NEW_BLOCK)
+        assert get_errno(is_completed, handle, cookie, TIMEOUT_SECONDS) == errno.EIO
 
 
 def test_gateways_and_the_monitor_restart_during_a_migration(migration, signal_number):

@@ -10,7 +10,6 @@ from known_bug import (
     mark_known_bug,
     poll_until,
     try_read,
-    try_write,
 )
 from verified_load import connect_nbd
 
@@ -35,13 +34,3 @@ def test_source_continues_if_the_monitors_fail_during_a_handover(cluster):
     poll_until(lambda: cluster.query_json("volume", "info", "disk")["is_clean"])
     cluster.kill_processes("monitor-1")
     check_symptom_absent(try_read(source, 0) != "pending", "the source's read hangs")
-
-
-@mark_known_bug("HANG-55")
-def test_fenced_gateway_fails_requests_without_monitors(cluster):
-    handle = create_written_volume(cluster, CHUNK_BYTES)
-    cluster.pause_processes("gateway-1")
-    cluster.attach_volume("disk", *SECOND_GATEWAY, "--force")
-    cluster.kill_processes("monitor-1")
-    cluster.resume_processes("gateway-1")
-    check_symptom_absent(try_write(handle, 0) == "EIO", "the fenced gateway's write hangs")

@@ -37,6 +37,9 @@ class ServerPool final : private MapListener {
   Result<void> apply_map_update(std::string_view update);
   /// Looks for a newer map, at a bounded rate.
   void poll_map();
+  /// Returns the next server in a rotation from a random start. Skips servers that are unresponsive
+  /// or have a fetch pending, unless all do. The map must contain a server.
+  [[nodiscard]] ServerId select_poll_source();
 
  private:
   void handle_acceptance(Epoch request_epoch) override;
@@ -45,9 +48,6 @@ class ServerPool final : private MapListener {
 
   ServerConnection& add_server(ServerId server_id);
   void handle_map_change();
-  /// Returns the next server in a rotation from a random start. Skips servers that are unresponsive
-  /// or have a fetch pending, unless all do. The map must contain a server.
-  [[nodiscard]] ServerId select_poll_source();
   void fetch_from_server(ServerId server_id);
   void fetch_from_monitor();
   void return_to_epoch_of(ServerId server_id);

@@ -7,6 +7,7 @@
 
 #include "base/mutation.h"
 #include "protocol/messages/monitor_methods.h"
+#include "protocol/messages/server_methods.h"
 
 namespace kobalt {
 namespace {
@@ -28,6 +29,7 @@ constexpr Duration kWatchTimeout = std::chrono::seconds(5);
 constexpr Duration kWatchRetryDelay = std::chrono::milliseconds(100);
 /// Corrupted handshakes can look like a denial, but not for this long.
 constexpr Duration kDenialTimeout = std::chrono::seconds(2);
+constexpr Duration kFenceCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kLeaveTimeout = std::chrono::seconds(10);
 
 }  // namespace
@@ -41,6 +43,7 @@ SharedVolume::SharedVolume(Attacher& attacher, const proto::VolumeInfo& volume,
       operations_([this] { return handle_fenced_operation(); }, [this] { schedule_step(); }),
       step_timer_(attacher.get_loop()),
       watch_retry_timer_(attacher.get_loop()),
+      fence_check_timer_(attacher.get_loop()),
       hold_timer_(attacher.get_loop()),
       yield_timer_(attacher.get_loop()),
       drain_timer_(attacher.get_loop()),
@@ -160,6 +163,9 @@ void SharedVolume::run_step() {
   if ((is_shared() || !attachment_ || !is_writer() || is_fence_unresolved()) && !is_fenced() &&
       state_ != State::kDetached && !watch_ && !watch_retry_timer_.is_pending()) {
     send_watch();
+  }
+  if (is_waiting_for_attachment() && !fence_check_timer_.is_pending()) {
+    fence_check_timer_.start(kFenceCheckInterval, [this] { check_fence(); });
   }
 }
 
@@ -466,8 +472,7 @@ void SharedVolume::handle_watch_reply(Result<proto::WatchVolumeReply> reply) {
   if (!reply || is_replaced_under_own_name ||
       reply->volume().exclusive_generation() != exclusive_generation_ ||
       (reply->volume().holder() != name && reply->volume().standby() != name)) {
-    final_error_ = {ErrorCode::kFenced,
-                    fmt::format("volume '{}' was taken from {}", volume_.name(), name)};
+    accept_permanent_fence();
     return;
   }
   if (reply->volume().generation() != volume_.generation() || reply->volume().standby().empty()) {
@@ -481,6 +486,38 @@ void SharedVolume::handle_watch_reply(Result<proto::WatchVolumeReply> reply) {
   if (state_ == State::kStandby) {
     grow_volume(volume_.size_bytes());
   }
+}
+
+bool SharedVolume::is_waiting_for_attachment() const {
+  return !final_error_ && (!attachment_ || is_fence_unresolved()) &&
+         (operations_.has_waiting_operations() || operations_.has_running_operations());
+}
+
+void SharedVolume::check_fence() {
+  if (!is_waiting_for_attachment()) {
+    return;
+  }
+  fence_check_timer_.start(kFenceCheckInterval, [this] { check_fence(); });
+  ServerPool& servers = attacher_.get_servers();
+  if (attacher_.get_loop().get_time() - contact_time_ < kMaxContactAge ||
+      servers.get_map().servers.empty()) {
+    return;
+  }
+  proto::CheckFenceRequest request;
+  request.set_volume_id(volume_.volume_id());
+  request.set_exclusive_generation(exclusive_generation_);
+  servers.get_server(servers.select_poll_source())
+      .call_method(kCheckFence, request, lifetime_.guard([this](const Result<proto::Empty>& reply) {
+        if (get_error_code(reply) == ErrorCode::kFenced && is_waiting_for_attachment()) {
+          accept_permanent_fence();
+          schedule_step();
+        }
+      }));
+}
+
+void SharedVolume::accept_permanent_fence() {
+  final_error_ = {ErrorCode::kFenced, fmt::format("volume '{}' was taken from {}", volume_.name(),
+                                                  attacher_.get_holder_name())};
 }
 
 }  // namespace kobalt

@@ -103,10 +103,14 @@ class SharedVolume final : public Volume {
   void send_watch();
   void handle_watch_denial(const Error& error);
   void handle_watch_reply(Result<proto::WatchVolumeReply> reply);
+  [[nodiscard]] bool is_waiting_for_attachment() const;
+  /// Asks a server whether the volume was taken from this client, if the monitors do not answer.
+  void check_fence();
+  void accept_permanent_fence();
 
   [[nodiscard]] bool is_shared() const { return !volume_.standby().empty(); }
   /// Whether a standby that joined while this client had no lease may have fenced the attachment.
-  /// Only the monitors can tell that from a permanent fence.
+  /// A refused request does not tell that from a permanent fence.
   [[nodiscard]] bool is_fence_unresolved() const {
     return !is_shared() && attachment_ && attachment_->is_fenced_without_lease();
   }
@@ -147,6 +151,7 @@ class SharedVolume final : public Volume {
 
   Timer step_timer_;
   Timer watch_retry_timer_;
+  Timer fence_check_timer_;
   /// Pending until the attachment is old enough for a handover.
   Timer hold_timer_;
   /// Pending while the other client has the right to the next attachment.

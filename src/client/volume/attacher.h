@@ -33,6 +33,7 @@ class Attacher {
   [[nodiscard]] const std::string& get_holder_name() const { return holder_name_; }
   [[nodiscard]] EventLoop& get_loop() const;
   [[nodiscard]] MonitorChannel& get_monitors() const;
+  [[nodiscard]] ServerPool& get_servers() const { return context_.servers; }
   [[nodiscard]] ClientMeter& get_meter() const { return context_.meter; }
 
  private:

@@ -17,7 +17,12 @@ VolumeId get_first_id(const proto::GenerationEntry& entry) {
 
 Generation GenerationTable::get_generation(VolumeId volume_id) const {
   const auto iterator = generations_.find(volume_id);
-  return iterator == generations_.end() ? 0 : iterator->second;
+  return iterator == generations_.end() ? 0 : iterator->second.latest;
+}
+
+Generation GenerationTable::get_exclusive_generation(VolumeId volume_id) const {
+  const auto iterator = generations_.find(volume_id);
+  return iterator == generations_.end() ? 0 : iterator->second.exclusive;
 }
 
 bool GenerationTable::is_deleted(VolumeId volume_id) const {
@@ -62,7 +67,7 @@ void GenerationTable::set_entry(const proto::GenerationEntry& entry) {
     return;
   }
   insert_entry(volume_id, replacement);
-  generations_[volume_id] = entry.generation();
+  generations_[volume_id] = {entry.generation(), entry.exclusive_generation()};
   grants_.set_grants(volume_id, entry.grants());
   if (entry.has_layer_map()) {
     layer_maps_[volume_id] = decode_layer_map(entry.layer_map());
@@ -104,7 +109,8 @@ proto::GenerationEntry GenerationTable::encode_entry(VolumeId volume_id,
   entry.set_volume_id(volume_id);
   entry.set_revision(revision);
   if (const auto generation = generations_.find(volume_id); generation != generations_.end()) {
-    entry.set_generation(generation->second);
+    entry.set_generation(generation->second.latest);
+    entry.set_exclusive_generation(generation->second.exclusive);
   } else {
     entry.set_is_deleted(true);
     entry.set_preceding_count(volume_id - entries_.at(volume_id).first_id);

@@ -31,6 +31,8 @@ class GenerationTable {
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
   /// Returns 0 for a volume that was never attached or was deleted.
   [[nodiscard]] Generation get_generation(VolumeId volume_id) const;
+  /// Like get_generation, but disregards the attachments of handovers.
+  [[nodiscard]] Generation get_exclusive_generation(VolumeId volume_id) const;
   [[nodiscard]] bool is_deleted(VolumeId volume_id) const;
 
   /// Returns an empty map of revision 0 for most volumes. Valid until the table changes.
@@ -61,6 +63,11 @@ class GenerationTable {
     std::uint64_t revision = 0;
   };
 
+  struct Generations {
+    Generation latest = 0;
+    Generation exclusive = 0;
+  };
+
   /// Returns the entry that covers `volume_id`, or null.
   [[nodiscard]] const std::pair<const VolumeId, Entry>* find_entry(VolumeId volume_id) const;
   [[nodiscard]] proto::GenerationEntry encode_entry(VolumeId volume_id,
@@ -74,7 +81,7 @@ class GenerationTable {
   /// Keyed by the last id that the entry covers. No two overlap.
   absl::btree_map<VolumeId, Entry> entries_;
   /// Has every entry that is not a tombstone.
-  absl::flat_hash_map<VolumeId, Generation> generations_;
+  absl::flat_hash_map<VolumeId, Generations> generations_;
   absl::flat_hash_map<VolumeId, LayerMap> layer_maps_;
   GrantTable grants_;
   /// The revision and the key of each entry.

@@ -31,6 +31,10 @@ inline constexpr Method<proto::ReportDiskPositionsRequest, proto::Empty> kReport
 /// Rule R11: makes the server merge the partitions from their other members soon.
 inline constexpr Method<proto::HintRepairRequest, proto::Empty> kHintRepair{15};
 
+/// Fails with kFenced if the server knows that the volume was deleted or has a later exclusive
+/// generation. Unlike the fence of a handover, that is permanent.
+inline constexpr Method<proto::CheckFenceRequest, proto::Empty> kCheckFence{16};
+
 /// From a monitor. The server applies the generations at once. It installs the map on
 /// kActivateEpoch, or on the first request that carries the staged epoch.
 inline constexpr Method<proto::StageUpdateRequest, proto::StageUpdateReply> kStageUpdate{20};
