@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "gateway/nbd/nbd_codec.h"
@@ -55,6 +56,7 @@ void Connection::resume_session(const proto::NbdSession& session) {
   writer_.set_prefix_bytes(session.reply_prefix_bytes());
   expect_request_header();
   repeated_request_count_ = session.repeated_request_count();
+  repeated_write_generation_ = session.write_generation();
   is_resuming_ = true;
   handle_bytes(to_byte_span(session.input()));
   is_resuming_ = false;
@@ -81,6 +83,11 @@ std::optional<proto::NbdSession> Connection::save_session() const {
   session.set_has_structured_replies(features_.has_structured_replies);
   session.set_has_allocation_context(features_.has_allocation_context);
   session.set_repeated_request_count(repeated_request_count_);
+  session.set_write_generation(has_repeated_requests() ? repeated_write_generation_
+                                                       : std::numeric_limits<Generation>::max());
+  for (const PendingWrite& write : pending_writes_) {
+    session.set_write_generation(std::min(session.write_generation(), write.generation));
+  }
   session.set_reply_prefix_bytes(writer_.get_prefix_bytes());
   StringWriter input(*session.mutable_input());
   executor_.visit_pending_requests(*this, [&](const GuestRequest& request, const Buffer& payload) {
@@ -130,7 +137,13 @@ bool Connection::has_received_close() const {
 
 bool Connection::is_closed() const {
   // NBD_CMD_DISC may still be unread. A probe distinguishes a close from such a shutdown.
-  return !probe_.is_enabled() && has_received_close();
+  return (!probe_.is_enabled() && has_received_close()) ||
+         (are_repeated_writes_stale() &&
+          std::ranges::any_of(pending_writes_, &PendingWrite::is_repeated));
+}
+
+bool Connection::are_repeated_writes_stale() const {
+  return executor_.get_volume().has_other_writer_since(repeated_write_generation_);
 }
 
 bool Connection::confirm_liveness() {
@@ -293,12 +306,16 @@ bool Connection::charge_request() {
 
 void Connection::dispatch_request() {
   expect_request_header();
-  repeated_request_count_ -= has_repeated_requests() ? 1 : 0;
+  const bool is_repeated = has_repeated_requests();
+  repeated_request_count_ -= is_repeated ? 1 : 0;
   Buffer payload = std::exchange(payload_, {});
   has_client_progressed_ |= !payload.empty();
   const GuestRequest block_request = to_block_request(request_);
   std::optional<RequestError> error =
       validate_request(request_, features_, description_.size_bytes);
+  if (is_repeated && block_request.is_mutation() && are_repeated_writes_stale()) {
+    error = {ErrorValue::kIoError, "another gateway wrote to the volume during this write"};
+  }
   if (!error && request_.command != Command::kFlush) {
     if (!std::exchange(has_polled_, true)) {
       owner_.abandon_closed_connections(*this);
@@ -309,7 +326,9 @@ void Connection::dispatch_request() {
     }
     if (block_request.is_mutation()) {
       const ByteRange range{block_request.offset_bytes, block_request.size_bytes};
-      pending_writes_.push_back({range, owner_.mark_overlapped_writes(range)});
+      pending_writes_.push_back(
+          {range, owner_.mark_overlapped_writes(range), is_repeated,
+           is_repeated ? repeated_write_generation_ : executor_.get_volume().get_generation()});
     }
     executing_bytes_ += block_request.get_cost_bytes();
     executor_.submit_request(*this, block_request, std::move(payload));

@@ -103,6 +103,10 @@ class Connection final : private StreamHandler, private RequestSource {
     ByteRange range;
     /// Another write of some of these bytes was pending at the same time.
     bool is_overlapped = false;
+    /// Whether an earlier gateway process may have started it.
+    bool is_repeated = false;
+    /// The volume's when it was first submitted.
+    Generation generation = 0;
   };
 
   void handle_bytes(ByteSpan bytes) override;
@@ -110,6 +114,8 @@ class Connection final : private StreamHandler, private RequestSource {
   void handle_drain() override;
   void handle_completion(const GuestRequest& block_request, Result<GuestReply> reply) override;
   [[nodiscard]] bool is_closed() const override;
+  /// Whether the repeated writes could revert one of the other side of a migration.
+  [[nodiscard]] bool are_repeated_writes_stale() const;
   bool confirm_liveness() override;
 
   [[nodiscard]] bool has_received_close() const;
@@ -162,6 +168,8 @@ class Connection final : private StreamHandler, private RequestSource {
   std::size_t executing_bytes_ = 0;
   std::vector<PendingWrite> pending_writes_;
   std::uint32_t repeated_request_count_ = 0;
+  /// See NbdSession.write_generation.
+  Generation repeated_write_generation_ = 0;
   /// The other connections of the earlier gateway may not exist yet.
   bool is_resuming_ = false;
   UnsentReplies unsent_replies_;
