@@ -60,15 +60,19 @@ Result<proto::VolumeInfo> trash_volume(Session& session, const std::string& name
   });
 }
 
+Result<proto::VolumeInfo> fetch_trashed_volume(Session& session, const VolumeReference& trashed) {
+  return find_trashed_volumes(session, trashed).map([](const Volumes& volumes) {
+    return *std::ranges::max_element(
+        volumes, {}, [](const proto::VolumeInfo& volume) { return volume.trash().sequence(); });
+  });
+}
+
 Result<proto::VolumeInfo> restore_volume(Session& session, const VolumeReference& trashed,
                                          const std::string& new_name) {
   return check_name_encoding(new_name)
-      .and_then([&] { return find_trashed_volumes(session, trashed); })
-      .and_then([&](const Volumes& volumes) {
-        proto::TrashRequest request = make_trash_request(
-            session, *std::ranges::max_element(volumes, {}, [](const proto::VolumeInfo& volume) {
-              return volume.trash().sequence();
-            }));
+      .and_then([&] { return fetch_trashed_volume(session, trashed); })
+      .and_then([&](const proto::VolumeInfo& volume) {
+        proto::TrashRequest request = make_trash_request(session, volume);
         request.set_new_name(new_name);
         return session.call_monitor(kRestoreVolume, request);
       });

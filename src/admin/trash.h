@@ -13,8 +13,11 @@ inline constexpr Duration kDefaultRetention = std::chrono::hours(24);
 Result<proto::VolumeInfo> trash_volume(Session& session, const std::string& name,
                                        Duration retention);
 
-/// Without an id, `trashed` selects the volume of that name which was trashed last. With an empty
-/// `new_name` it keeps its name.
+/// Without an id, `trashed` selects the volume of that name which was trashed last.
+Result<proto::VolumeInfo> fetch_trashed_volume(Session& session, const VolumeReference& trashed);
+
+/// Restores the volume that fetch_trashed_volume selects. With an empty `new_name` it keeps its
+/// name.
 Result<proto::VolumeInfo> restore_volume(Session& session, const VolumeReference& trashed,
                                          const std::string& new_name);
 

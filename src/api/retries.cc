@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "admin/attachments.h"
+#include "admin/volumes.h"
 #include "base/content_hash.h"
 #include "protocol/messages/access_methods.h"
 
@@ -103,32 +104,83 @@ Result<void> record_outcome(const ApiCall& call, std::optional<ErrorCode> code) 
   });
 }
 
+std::string format_target_stage(const proto::VolumeInfo& volume) {
+  return fmt::format("volume {}", volume.volume_id());
+}
+
+/// Identifies the attachment that the call found at `stage`. The monitors record none of a
+/// snapshot.
+std::string format_attachment_stage(const ApiCall& call, std::string_view stage,
+                                    const proto::VolumeInfo& volume) {
+  return fmt::format("{} {} {}", stage, volume.volume_id(),
+                     call.arguments.contains("snapshot") ? 0 : volume.exclusive_generation());
+}
+
+/// Returns a volume with the id 0 if none has the call's name.
+Result<proto::VolumeInfo> fetch_named_volume(const ApiCall& call) {
+  Result<proto::VolumeInfo> volume = call.session.fetch_volume(call.get_string("name"));
+  return get_error_code(volume) == ErrorCode::kNotFound ? proto::VolumeInfo() : std::move(volume);
+}
+
+Result<void> record_attachment(const ApiCall& call, std::string_view stage,
+                               const proto::VolumeInfo& volume) {
+  return record_stage(call, format_attachment_stage(call, stage, volume)).and_then([&] {
+    return record_stage(call, stage);
+  });
+}
+
 /// The first copy of the call records the attachment, and later ones compare it.
 Result<CallProgress> compare_attachment(const ApiCall& call, const proto::VolumeInfo& volume) {
-  const std::string attachment_stage =
-      fmt::format("{} {}", volume.volume_id(), volume.exclusive_generation());
   return has_stage(call, kStartedStage).and_then([&](bool has_started) -> Result<CallProgress> {
     if (!has_started) {
-      return record_stage(call, attachment_stage)
-          .and_then([&] { return record_stage(call, kStartedStage); })
+      return record_stage(call, format_target_stage(volume))
+          .and_then([&] { return record_attachment(call, kStartedStage, volume); })
           .map([] { return CallProgress::kFirstCopy; });
     }
-    return has_stage(call, attachment_stage).map([](bool is_same) {
-      return is_same ? CallProgress::kPending : CallProgress::kReattached;
-    });
+    const Result<bool> is_target = has_stage(call, format_target_stage(volume));
+    if (!is_target || !*is_target) {
+      return is_target.map([](bool /*value*/) { return CallProgress::kSuperseded; });
+    }
+    return has_stage(call, format_attachment_stage(call, kStartedStage, volume))
+        .map([](bool is_same) {
+          return is_same ? CallProgress::kPending : CallProgress::kReattached;
+        });
   });
 }
 
 Result<CallProgress> fetch_progress(const ApiCall& call) {
-  return has_stage(call, kCompletedStage).and_then([&](bool has_completed) -> Result<CallProgress> {
-    if (has_completed || call.arguments.contains("snapshot")) {
-      return has_completed ? CallProgress::kCompleted : CallProgress::kFirstCopy;
-    }
-    const Result<proto::VolumeInfo> volume = call.session.fetch_volume(call.get_string("name"));
-    if (get_error_code(volume) == ErrorCode::kNotFound) {
-      return CallProgress::kFirstCopy;
-    }
-    return volume.and_then([&](const auto& info) { return compare_attachment(call, info); });
+  const Result<bool> has_completed = has_stage(call, kCompletedStage);
+  const Result<proto::VolumeInfo> volume =
+      has_completed.and_then([&](bool /*value*/) { return fetch_named_volume(call); });
+  if (!volume) {
+    return forward_error(volume);
+  }
+  if (volume->volume_id() == 0) {
+    return *has_completed ? CallProgress::kCompleted : CallProgress::kFirstCopy;
+  }
+  if (!*has_completed) {
+    return compare_attachment(call, *volume);
+  }
+  return has_stage(call, format_attachment_stage(call, kCompletedStage, *volume))
+      .map([](bool is_same) {
+        return is_same ? CallProgress::kCompleted : CallProgress::kSuperseded;
+      });
+}
+
+/// Returns the present state of the volume that an earlier copy of the call has changed.
+Result<proto::VolumeInfo> fetch_recorded_target(const ApiCall& call) {
+  const std::string name = call.arguments.value("new_name", call.get_string("name"));
+  return call.session.fetch_volume(name).and_then([&](const proto::VolumeInfo& volume) {
+    return has_stage(call, format_target_stage(volume))
+        .and_then([&](bool is_target) -> Result<proto::VolumeInfo> {
+          if (!is_target) {
+            return make_error(ErrorCode::kNotFound,
+                              "this request has taken effect, and '{}' now names another volume",
+                              name);
+          }
+          wait_for_settings(call.session, name);
+          return volume;
+        });
   });
 }
 
@@ -167,6 +219,27 @@ Result<HttpResponse> track_outcome(const ApiCall& call,
       return response;
     }
     return record_outcome(call, code).and_then([&] { return std::move(response); });
+  });
+}
+
+Result<proto::VolumeInfo> track_target(const ApiCall& call, VolumeWorkflow fetch_target,
+                                       VolumeWorkflow change) {
+  if (call.request.idempotency_key.empty()) {
+    return change();
+  }
+  return has_token(call, derive_request_token(call)).and_then([&](bool is_repeated) {
+    if (is_repeated) {
+      return fetch_recorded_target(call);
+    }
+    Result<proto::VolumeInfo> volume = fetch_target()
+                                           .and_then([&](const auto& target) {
+                                             return record_stage(call, format_target_stage(target));
+                                           })
+                                           .and_then(change);
+    // A concurrent copy may have removed the name.
+    return volume ? volume : tolerate_repetition(call, forward_error(volume)).and_then([&] {
+      return fetch_recorded_target(call);
+    });
   });
 }
 
@@ -209,7 +282,10 @@ Result<HttpResponse> track_progress(
     running_tokens.erase(token);
   };
   return fetch_progress(call).and_then(workflow).and_then([&](HttpResponse response) {
-    return record_stage(call, kCompletedStage).map([&] { return std::move(response); });
+    return fetch_named_volume(call)
+        .and_then(
+            [&](const auto& volume) { return record_attachment(call, kCompletedStage, volume); })
+        .map([&] { return std::move(response); });
   });
 }
 

@@ -27,6 +27,13 @@ Result<void> tolerate_repetition(const ApiCall& call, const Result<void>& result
 Result<HttpResponse> track_outcome(const ApiCall& call,
                                    absl::FunctionRef<Result<HttpResponse>()> operation);
 
+using VolumeWorkflow = absl::FunctionRef<Result<proto::VolumeInfo>()>;
+
+/// Runs `change` on the volume that `fetch_target` returns. A repetition returns that same volume,
+/// which it looks up by the call's `new_name` or `name`, and never a later one of that name.
+Result<proto::VolumeInfo> track_target(const ApiCall& call, VolumeWorkflow fetch_target,
+                                       VolumeWorkflow change);
+
 /// Precedes a detach. Returns whether a copy of the call may be what removes the attachment, so
 /// that kNotFound means success.
 Result<bool> record_detach_start(const ApiCall& call);
@@ -39,6 +46,8 @@ enum class CallProgress : std::uint8_t {
   /// The volume has had a new attachment since the first copy, which may have made it.
   kReattached,
   kCompleted,
+  /// The name is another volume's now, or the attachment that a copy completed has been replaced.
+  kSuperseded,
 };
 
 /// Runs `workflow` for an attach or a detach. A gateway executes those, so their progress is

@@ -11,6 +11,7 @@
 #include "api/request_parser.h"
 #include "api/retries.h"
 #include "base/layers.h"
+#include "protocol/messages/access_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/trash_methods.h"
 
@@ -105,6 +106,12 @@ Result<HttpResponse> handle_delete(const ApiCall& call) {
   return apply_if_exists(call, delete_volume(call.session, name)).map(respond_with_name(name));
 }
 
+Result<HttpResponse> change_named_volume(const ApiCall& call, VolumeWorkflow change) {
+  return track_target(
+             call, [&] { return call.session.fetch_volume(call.get_string("name")); }, change)
+      .map(kMakeObjectResponse);
+}
+
 Result<HttpResponse> handle_settings(const ApiCall& call) {
   auto request = call.session.make_request<proto::ChangeSettingsRequest>(call.get_string("name"));
   if (call.arguments.contains("size_bytes")) {
@@ -116,23 +123,13 @@ Result<HttpResponse> handle_settings(const ApiCall& call) {
   if (call.arguments.contains("bandwidth_limit")) {
     request.set_bytes_per_second(call.get_integer("bandwidth_limit"));
   }
-  return change_settings(call.session, request).map(kMakeObjectResponse);
-}
-
-/// For a workflow after which the volume has the call's `new_name`, if it has one.
-Result<HttpResponse> finish_naming(const ApiCall& call, const Result<proto::VolumeInfo>& volume) {
-  return tolerate_repetition(call, volume.map(kIgnoreReply))
-      .and_then([&] {
-        return volume ? volume
-                      : call.session.fetch_volume(
-                            call.arguments.value("new_name", call.get_string("name")));
-      })
-      .map(kMakeObjectResponse);
+  return change_named_volume(call, [&] { return change_settings(call.session, request); });
 }
 
 Result<HttpResponse> handle_rename(const ApiCall& call) {
-  return finish_naming(
-      call, rename_volume(call.session, call.get_string("name"), call.get_string("new_name")));
+  return change_named_volume(call, [&] {
+    return rename_volume(call.session, call.get_string("name"), call.get_string("new_name"));
+  });
 }
 
 Result<HttpResponse> handle_flatten(const ApiCall& call) {
@@ -141,7 +138,23 @@ Result<HttpResponse> handle_flatten(const ApiCall& call) {
 }
 
 bool may_have_taken_effect(CallProgress progress) {
-  return progress == CallProgress::kReattached || progress == CallProgress::kCompleted;
+  return progress != CallProgress::kFirstCopy && progress != CallProgress::kPending;
+}
+
+Result<HttpResponse> refuse_superseded_attach(const std::string& name) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a later command has superseded this attach of volume '{}'", name);
+}
+
+/// Clears `options.is_forced`. The earlier attach may have failed after it had taken the volume, so
+/// its fence is confirmed.
+Result<void> drop_force(const ApiCall& call, CallProgress progress, AttachmentOptions& options) {
+  if (!std::exchange(options.is_forced, false) || progress == CallProgress::kCompleted) {
+    return {};
+  }
+  proto::GetVolumeRequest request;
+  request.set_name(options.name);
+  return call.session.call_monitor(kConfirmFence, request).map(kIgnoreReply);
 }
 
 Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
@@ -158,6 +171,9 @@ Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
   if (options.is_forced && options.is_migrating) {
     return make_error(ErrorCode::kInvalidArgument, R"("force" excludes "migrate")");
   }
+  if (progress == CallProgress::kSuperseded) {
+    return refuse_superseded_attach(options.name);
+  }
   if ((options.is_forced && options.may_exist) ||
       (progress != CallProgress::kFirstCopy && !is_snapshot_name(options.name))) {
     const Result<proto::VolumeInfo> volume = call.session.fetch_volume(options.name);
@@ -168,13 +184,14 @@ Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
     const bool is_member = is_holder || volume->standby() == options.gateway_name;
     if (!is_member && (progress == CallProgress::kCompleted ||
                        (progress == CallProgress::kReattached && !volume->holder().empty()))) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "a later command has superseded this attach of volume '{}'", options.name);
+      return refuse_superseded_attach(options.name);
     }
     // A second forced attach would fence the guest that uses the first one's address.
     if (may_have_taken_effect(progress) ||
         (options.may_exist && is_holder && volume->standby().empty())) {
-      options.is_forced = false;
+      if (const Result<void> fence = drop_force(call, progress, options); !fence) {
+        return forward_error(fence);
+      }
     }
     // An attachment from before the first copy is another caller's.
     options.may_exist |= may_have_taken_effect(progress) || !is_member;
@@ -282,9 +299,11 @@ Result<HttpResponse> handle_trash_list(const ApiCall& call) {
 }
 
 Result<HttpResponse> handle_restore(const ApiCall& call) {
-  return finish_naming(
-      call, restore_volume(call.session, {call.get_string("name"), call.get_integer("id")},
-                           call.get_string("new_name")));
+  const VolumeReference trashed{call.get_string("name"), call.get_integer("id")};
+  return track_target(
+             call, [&] { return fetch_trashed_volume(call.session, trashed); },
+             [&] { return restore_volume(call.session, trashed, call.get_string("new_name")); })
+      .map(kMakeObjectResponse);
 }
 
 Result<HttpResponse> handle_purge(const ApiCall& call) {

@@ -1,5 +1,6 @@
 #include "monitor/access_routes.h"
 
+#include "monitor/attach_fence.h"
 #include "monitor/catalog/volume_record.h"
 #include "protocol/messages/access_methods.h"
 #include "protocol/messages/dashboard_methods.h"
@@ -78,6 +79,21 @@ Result<proto::Empty> record_token(Leader& /*leader*/, ChangeDraft& draft,
   return {};
 }
 
+void handle_fence_confirmation(Leader& leader, proto::GetVolumeRequest request,
+                               Responder responder) {
+  RequestRouter::submit_request(
+      leader, Scope::kQuery, std::move(request), std::move(responder),
+      [](Leader&, ChangeDraft& draft, const auto& queued) {
+        return load_volume(draft, queued.name(), queued.volume_id());
+      },
+      [](Leader& self, const auto& /*queued*/, proto::VolumeRecord volume, Responder pending) {
+        confirm_fence(self, std::move(volume),
+                      [pending = std::move(pending)](const Result<proto::Empty>& result) mutable {
+                        pending.send_result(result);
+                      });
+      });
+}
+
 /// The credentials of the role kGateway are revoked even if that does not end the gateway's access.
 Result<proto::Empty> handle_revocation(Leader& leader, ChangeDraft& draft,
                                        const proto::GatewayRevocation& revocation) {
@@ -97,6 +113,7 @@ Result<proto::Empty> handle_revocation(Leader& leader, ChangeDraft& draft,
 void add_access_routes(RequestRouter& router) {
   router.route_update(kFindCommand, Scope::kQuery, find_command);
   router.route_update(kRecordCommand, Scope::kRecords, record_token);
+  router.route_request(kConfirmFence, handle_fence_confirmation);
   router.route_update(kCreateToken, Scope::kRecords, create_token);
   router.route_update(kRevokeToken, Scope::kRecords, revoke_token);
   router.route_query(kListTokens, list_tokens);

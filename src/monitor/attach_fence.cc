@@ -96,4 +96,16 @@ void distribute_fence(Leader& leader, proto::AttachMode mode, proto::AttachVolum
   needs_round ? leader.get_distributor().distribute_generations(std::move(finish)) : finish();
 }
 
+void confirm_fence(Leader& leader, proto::VolumeRecord volume, Callback<proto::Empty> callback) {
+  leader.get_distributor().distribute_generations(
+      [&leader, volume = std::move(volume), callback = std::move(callback)]() mutable {
+        const auto is_unfenced = [&](ServerId server_id) {
+          return leader.get_distributor().is_unfenced(server_id, get_takeover_revision(volume));
+        };
+        callback(check_fence(leader.get_state().get_map(), volume, is_unfenced).map([] {
+          return proto::Empty();
+        }));
+      });
+}
+
 }  // namespace kobalt

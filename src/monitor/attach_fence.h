@@ -7,7 +7,7 @@ namespace kobalt {
 
 // Servers accept a holder's writes until they hear of a later generation. A forced attach therefore
 // succeeds only once those that have not heard of it are no quorum of any of the volume's chunks.
-// Both functions otherwise fail with kUnavailable, so that the sender repeats its request.
+// These functions otherwise fail with kUnavailable, so that the sender repeats its request.
 
 /// Refuses a forced attach, before it changes anything, if servers that are down prevent the fence.
 Result<void> check_fence_possible(Leader& leader, const ChangeDraft& draft,
@@ -17,5 +17,8 @@ Result<void> check_fence_possible(Leader& leader, const ChangeDraft& draft,
 /// reply. `callback` may run inside the call.
 void distribute_fence(Leader& leader, proto::AttachMode mode, proto::AttachVolumeReply reply,
                       Callback<proto::AttachVolumeReply> callback);
+
+/// Completes a forced attach of `volume` that was committed earlier, without a new generation.
+void confirm_fence(Leader& leader, proto::VolumeRecord volume, Callback<proto::Empty> callback);
 
 }  // namespace kobalt

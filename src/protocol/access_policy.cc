@@ -111,6 +111,7 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kEndSnapshotAccess.id, kGateways},
     {kFindCommand.id, kAdmins},
     {kRecordCommand.id, kAdmins},
+    {kConfirmFence.id, kAdmins},
     {kRevokeGateway.id, kAdmins},
     {kOverrideQuorum.id, kAdmins},
     {kReserveServerId.id, kServers},

@@ -197,3 +197,50 @@ def test_waiting_requests_do_not_block_the_api(start_cluster):
             start_flatten()
         wait_until(occupy_another_worker, "every worker waits, and a query is refused")
     wait_until(lambda: get_query_status() == 200, "the closed connections free their workers")
+
+
+def test_repetition_returns_no_later_volume_of_the_same_name(cluster, api):
+    requests = [
+        ("POST /v1/trash/disk/restore", {}, 404),
+        ("POST /v1/volumes/disk/resize", {"size_bytes": 2 * MIB}, 404),
+        ("POST /v1/volumes/disk/attach", {"gateway": "gateway-1"}, 409),
+        ("POST /v1/volumes/disk/snapshots/base/attach", {"gateway": "gateway-1"}, 409),
+    ]
+    rename = ("POST", "/v1/volumes/disk/rename", {"new_name": "old"}, KEY_HEADER)
+    cluster.create_volume("disk", MIB)
+    cluster.run_kobalt("snapshot", "create", "disk@base")
+    cluster.run_kobalt("volume", "trash", "disk")
+    for request, body, _ in 2 * requests:
+        assert send_with_key(api, request, **body) == 200, request
+    for name in ("disk@base", "disk"):
+        cluster.run_kobalt("volume", "detach", name)
+    renamed = api.send_request(*rename).json
+    assert renamed["name"] == "old"
+
+    cluster.create_and_attach_volume(MIB)
+    cluster.run_kobalt("snapshot", "create", "disk@base")
+    for request, body, expected_status in requests:
+        assert send_with_key(api, request, **body) == expected_status, request
+    assert api.send_request(*rename).json["id"] == renamed["id"]
+
+
+def test_repeated_attach_returns_no_later_attachment(cluster, api):
+    cluster.create_volume("disk", MIB)
+    assert send_with_key(api, "POST /v1/volumes/disk/attach", gateway="gateway-1") == 200
+    cluster.run_kobalt("volume", "detach", "disk")
+    cluster.attach_volume("disk")
+    assert send_with_key(api, "POST /v1/volumes/disk/attach", gateway="gateway-1") == 409
+
+
+def test_repeated_forced_attach_succeeds_only_with_a_fence(start_cluster):
+    def send_forced_attach():
+        return send_with_key(api, "POST /v1/volumes/disk/attach", gateway="gateway-2", force=True)
+
+    cluster = start_cluster(servers=5, disks=1, partitions=16, gateways=2)
+    api = ApiClient(cluster)
+    write_range(connect_nbd(cluster.create_and_attach_volume(MIB)), 0, NEW_BLOCK)
+    replicas = cluster.locate_replicas(0)[:2]
+    cluster.pause_processes(*replicas)
+    assert [send_forced_attach(), send_forced_attach()] == [503, 503]
+    cluster.resume_processes(*replicas)
+    wait_until(lambda: send_forced_attach() == 200, "the old holder is fenced")

@@ -3,6 +3,7 @@
 #include "protocol/messages/access.pb.h"
 #include "protocol/messages/common.pb.h"
 #include "protocol/messages/message.h"
+#include "protocol/messages/volume.pb.h"
 
 namespace kobalt {
 
@@ -19,6 +20,9 @@ inline constexpr Method<proto::GatewayRevocation, proto::Empty> kRevokeGateway{1
 inline constexpr Method<proto::CommandQuery, proto::Empty> kFindCommand{199};
 /// Makes kFindCommand succeed for that token. For commands that a gateway executes.
 inline constexpr Method<proto::CommandQuery, proto::Empty> kRecordCommand{194};
+/// Fails with kUnavailable while a holder from which the volume was taken can still complete
+/// writes.
+inline constexpr Method<proto::GetVolumeRequest, proto::Empty> kConfirmFence{193};
 
 /// Answered by every monitor. One that does not serve the API fails with kUnavailable.
 inline constexpr Method<proto::Empty, proto::ApiEndpoint> kDescribeApi{198};
