@@ -8,6 +8,7 @@ import time
 import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
+from disk_faults import wipe_disks
 from gateway_support import choose_tcp_address
 from verified_load import (
     NEW_BLOCK,
@@ -317,6 +318,31 @@ def test_slow_read_completes_while_the_other_side_writes(start_cluster):
 
     wait_until(write_and_poll_read, "the read completes")
     assert buffer == data
+
+
+def test_read_that_waits_for_an_erased_replica_does_not_stall_the_other_side(start_cluster):
+    cluster = start_cluster(gateways=2, disks=1, partitions=256)
+    source = connect_nbd(cluster.create_and_attach_volume(256 * CHUNK_BYTES))
+    dead_name, erased_name, _ = cluster.locate_replicas(0)
+    offset = next(
+        offset
+        for offset in range(0, 256 * CHUNK_BYTES, CHUNK_BYTES)
+        if not {dead_name, erased_name} & set(cluster.locate_replicas(offset))
+    )
+    write_range(source, 0, OLD_BLOCK)
+    destination = connect_nbd(share_volume(cluster))
+    cluster.kill_processes(dead_name, erased_name)
+    wipe_disks(cluster.get_disk_paths(erased_name))
+    cluster.try_start_processes(erased_name)
+    buffer = bytearray(BLOCK_BYTES)
+    cookie = source.aio_pread(buffer, 0)
+    # Six handovers would double the timeout for a slow read to 19 s.
+    for _ in range(8):
+        for handle in (destination, source):
+            start_time = time.monotonic()
+            read_range(handle, offset, BLOCK_BYTES)
+            assert time.monotonic() - start_time < TAKEOVER_SECONDS
+    assert not source.aio_command_completed(cookie)
 
 
 def test_destination_that_has_only_read_writes_without_monitors(migration):

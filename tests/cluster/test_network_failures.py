@@ -5,6 +5,7 @@ import itertools
 import os
 import re
 import subprocess
+import time
 
 import nbd
 import pytest
@@ -200,6 +201,22 @@ def test_corrupted_connections_are_replaced_while_another_server_is_dead(start_c
     require_no_stall(handle, 1000)
     rules = run_command(*cluster.enter_namespace, "nft", "list", "ruleset").stdout
     assert sum(map(int, re.findall(r"packets (\d+)", rules))) > 10
+
+
+def test_corrupted_handshakes_with_the_monitors_do_not_fence_a_standby(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, partitions=16, gateways=2)
+    source = connect_nbd(cluster.create_and_attach_volume(MIB))
+    destination = connect_nbd(cluster.attach_volume("disk", "--migrate", "--gateway", "gateway-2"))
+    read_range(destination, 0, BLOCK_BYTES)
+    port = cluster.read_config()["monitor_addresses"][0].rsplit(":", 1)[1]
+    cluster.run_nft(
+        f"add rule ip faults output tcp sport {port} tcp flags & psh == psh "
+        f"@th,{8 * (TCP_HEADER_BYTES + 3)},8 set 0x35"
+    )
+    time.sleep(6)
+    cluster.restore_connectivity()
+    write_range(source, 0, b"s" * BLOCK_BYTES)
+    assert read_range(destination, 0, BLOCK_BYTES) == b"s" * BLOCK_BYTES
 
 
 def test_reads_complete_when_each_name_lookup_takes_five_seconds(start_cluster):

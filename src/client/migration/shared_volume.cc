@@ -27,8 +27,6 @@ constexpr Duration kMaxContactAge = std::chrono::seconds(1);
 constexpr Duration kLivenessPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kWatchTimeout = std::chrono::seconds(5);
 constexpr Duration kWatchRetryDelay = std::chrono::milliseconds(100);
-/// Corrupted handshakes can look like a denial, but not for this long.
-constexpr Duration kDenialTimeout = std::chrono::seconds(2);
 constexpr Duration kFenceCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kLeaveTimeout = std::chrono::seconds(10);
 
@@ -218,7 +216,7 @@ Duration SharedVolume::get_drain_timeout() const {
     // A slow read needs a longer timeout to complete. One without a quorum would only stall both
     // sides.
     if (!operation.is_write() && operation.interruption_count > doubling_count &&
-        attachment_->has_responsive_quorums(operation.get_range())) {
+        attachment_->is_waiting_for_slow_quorum(operation.get_range())) {
       doubling_count = operation.interruption_count;
     }
   }
@@ -237,7 +235,9 @@ void SharedVolume::continue_drain() {
   const Duration timeout = get_drain_timeout();
   if (const TimePoint deadline = is_busy ? progress_time + timeout : paid_time; now < deadline) {
     operations_.notify_when_idle();
-    drain_timer_.start(deadline - now, [this] { schedule_step(); });
+    // A slow read may lose its quorum, which shortens the timeout.
+    drain_timer_.start(std::min(deadline - now, kHandOverStallTimeout),
+                       [this] { schedule_step(); });
     return;
   }
   operations_.mark_writes_stalled();
@@ -443,22 +443,12 @@ void SharedVolume::send_watch() {
       watch_.emplace().guard(std::bind_front(&SharedVolume::handle_watch_reply, this)));
 }
 
-// A client whose credential is revoked never gets another attachment.
-void SharedVolume::handle_watch_denial(const Error& error) {
-  const TimePoint now = attacher_.get_loop().get_time();
-  denial_start_time_ = denial_start_time_.value_or(now);
-  if (now - *denial_start_time_ >= kDenialTimeout && (!attachment_ || attachment_->is_fenced())) {
-    final_error_ = {ErrorCode::kFenced, fmt::format("volume '{}' cannot be attached again: {}",
-                                                    volume_.name(), error.message)};
-  }
-}
-
 void SharedVolume::handle_watch_reply(Result<proto::WatchVolumeReply> reply) {
   watch_.reset();
-  if (get_error_code(reply) == ErrorCode::kPermissionDenied) {
-    handle_watch_denial(reply.error());
-  } else {
-    denial_start_time_.reset();
+  // A client whose credential is revoked never gets another attachment.
+  if (get_error_code(reply) == ErrorCode::kFenced && (!attachment_ || attachment_->is_fenced())) {
+    final_error_ = {ErrorCode::kFenced, fmt::format("volume '{}' cannot be attached again: {}",
+                                                    volume_.name(), reply.error().message)};
   }
   if (!reply && reply.error().code != ErrorCode::kNotFound) {
     watch_retry_timer_.start(kWatchRetryDelay, [this] { schedule_step(); });

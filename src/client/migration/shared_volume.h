@@ -101,7 +101,6 @@ class SharedVolume final : public Volume {
   void apply_settings(const proto::VolumeInfo& volume);
   void grow_volume(std::uint64_t size_bytes);
   void send_watch();
-  void handle_watch_denial(const Error& error);
   void handle_watch_reply(Result<proto::WatchVolumeReply> reply);
   [[nodiscard]] bool is_waiting_for_attachment() const;
   /// Asks a server whether the volume was taken from this client, if the monitors do not answer.
@@ -134,8 +133,6 @@ class SharedVolume final : public Volume {
   std::optional<Lifetime> watch_;
   /// When the monitors last sent `volume_`.
   TimePoint contact_time_;
-  /// Since when the monitors have denied every watch.
-  std::optional<TimePoint> denial_start_time_;
   bool can_take_over_ = false;
   bool is_attach_paused_ = false;
   /// Limits the requests for a handover to one per reply to a watch.

@@ -201,17 +201,23 @@ void AttachedVolume::get_allocation(std::uint64_t offset_bytes, std::uint64_t si
   }
 }
 
-bool AttachedVolume::has_responsive_quorums(ByteRange range) {
+bool AttachedVolume::is_waiting_for_slow_quorum(ByteRange range) {
   const ChunkStates& chunks = attachment_.get_chunks();
   const ChunkRange indexes = get_chunk_range(range);
+  const TimePoint now = attachment_.get_loop().get_time();
+  bool has_late_request = false;
   for (ChunkIndex count = 0; count < indexes.get_count(); ++count) {
     const ReplicaSet members = chunks.locate_chunk(indexes.first_chunk + count);
-    if (!members.has_quorum(
-            chunks.cluster.select_responsive(members, attachment_.get_loop().get_time()))) {
+    const MemberMask responsive = chunks.cluster.select_responsive(members, now);
+    if (!members.has_quorum(responsive)) {
       return false;
     }
+    members.visit_members(responsive, [&](std::size_t /*member_index*/, ServerId server_id) {
+      has_late_request |=
+          chunks.cluster.get_health(server_id).get_longest_wait(now) > Duration::zero();
+    });
   }
-  return true;
+  return has_late_request;
 }
 
 void AttachedVolume::drain_replication(Callback<void> callback) {

@@ -62,8 +62,9 @@ class AttachedVolume final : public Volume {
   [[nodiscard]] TimePoint get_read_progress_time() const {
     return transfer_.get_read_progress_time();
   }
-  /// Returns whether a quorum of each chunk of `range` is responsive, however slow it is.
-  [[nodiscard]] bool has_responsive_quorums(ByteRange range);
+  /// Returns whether a quorum of each chunk of `range` is responsive, and one of those servers has
+  /// a late request. A server that cannot serve refuses at once.
+  [[nodiscard]] bool is_waiting_for_slow_quorum(ByteRange range);
   void set_fence_handler(Task handler) { attachment_.set_fence_handler(std::move(handler)); }
   void set_settings_handler(Attachment::SettingsHandler handler) {
     settings_handler_ = std::move(handler);

@@ -82,11 +82,12 @@ Result<void> add_snapshot_grant(ChangeDraft& draft, const proto::GatewayAccessRe
 
 }  // namespace
 
-Result<void> GatewayAuthorizer::check_credential(const Caller& caller, bool has_own_name) const {
+Result<void> GatewayAuthorizer::check_credential(const Caller& caller, bool has_own_name,
+                                                 ErrorCode revocation_code) const {
   const proto::GatewayRevocation* revocation =
       find_value(state_.get_revocations(), get_gateway_id(caller.credential_id));
   if (revocation != nullptr && revocation->exempt_credential_id() != caller.credential_id) {
-    return make_error(ErrorCode::kPermissionDenied,
+    return make_error(revocation_code,
                       "permission denied: credential {:016x} of gateway {} is revoked",
                       caller.credential_id, revocation->gateway_name());
   }

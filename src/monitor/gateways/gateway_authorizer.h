@@ -27,7 +27,8 @@ class GatewayAuthorizer {
       : loop_(loop), state_(state) {}
 
   /// Runs when a request arrives. Fails with kPermissionDenied if the credential is revoked, or the
-  /// request names another sender.
+  /// request names another sender. A revoked watch fails with kFenced instead, which its sender
+  /// cannot confuse with a failed handshake.
   template <typename Request>
   Result<void> check_sender(const Caller& caller, const Request& request) const {
     if (caller.role != PeerRole::kGateway) {
@@ -52,7 +53,10 @@ class GatewayAuthorizer {
     if constexpr (requires { request.has_server_id(); }) {
       has_own_name &= !request.has_server_id();
     }
-    return check_credential(caller, has_own_name);
+    return check_credential(caller, has_own_name,
+                            std::is_same_v<Request, proto::VolumeInfo>
+                                ? ErrorCode::kFenced
+                                : ErrorCode::kPermissionDenied);
   }
 
   /// Runs in the transaction of the request, whose sender is the draft's caller. Fails with
@@ -82,7 +86,8 @@ class GatewayAuthorizer {
     TimePoint expiry_time;
   };
 
-  [[nodiscard]] Result<void> check_credential(const Caller& caller, bool has_own_name) const;
+  [[nodiscard]] Result<void> check_credential(const Caller& caller, bool has_own_name,
+                                              ErrorCode revocation_code) const;
 
   template <typename Request>
   [[nodiscard]] bool allows_request(const ChangeDraft& draft, const Request& request) const {
