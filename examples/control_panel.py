@@ -20,6 +20,7 @@ import ssl
 import sys
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 import uuid
 from collections.abc import Callable
@@ -109,14 +110,12 @@ class ControlPanel:
         attachment = self.kobalt.post_request(
             f"/v1/volumes/{name}/attach",
             gateway=host,
-            protocol="vhost-user",
             force=force,
             may_exist=True,
         )
         if not self.find_domain(name, host):
-            xml = self.domain_template.substitute(
-                name=name, path=html.escape(attachment["address"])
-            )
+            path = urllib.parse.unquote(attachment["address"].partition("?socket=")[2])
+            xml = self.domain_template.substitute(name=name, path=html.escape(path))
             self.connect_libvirt(host).createXML(xml)
 
     def find_domain(self, name: str, host: str) -> Any:

@@ -2,19 +2,15 @@
 <domain type="kvm">
   <name>$name</name>
   <memory unit="KiB">1048576</memory>
-  <memoryBacking>
-    <source type="memfd"/>
-    <access mode="shared"/>
-  </memoryBacking>
   <os>
     <type arch="x86_64" machine="q35">hvm</type>
   </os>
   <features><acpi/></features>
   <devices>
-    <disk type="vhostuser" device="disk">
-      <driver name="qemu" type="raw"/>
-      <source type="unix" path="$path">
-        <reconnect enabled="yes" timeout="1"/>
+    <disk type="network" device="disk">
+      <driver name="qemu" type="raw" cache="none" discard="unmap" error_policy="stop" rerror_policy="stop"/>
+      <source protocol="nbd" name="$name">
+        <host transport="unix" socket="$path"/>
       </source>
       <target dev="vda" bus="virtio"/>
     </disk>

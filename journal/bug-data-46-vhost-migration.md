@@ -17,3 +17,5 @@
   `test_source_of_a_migrated_guest_repeats_no_write`.
 - **Cost.** A few more stores to the used ring per request. Not measured. If another program uses the
   destination before the switchover, a source that reconnects can get `EIO` for its pending requests.
+- **Later.** The fix of [DATA-63](bug-data-63-vhost-dirty-log.md) removed the migration of vhost-user guests, and with it the
+  detection of a stale source and its tests. `test_vhost_user_guest_is_refused_every_migration` replaces them.

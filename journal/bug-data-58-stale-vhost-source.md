@@ -11,3 +11,5 @@
 - **Test.** `test_source_of_a_migrated_guest_repeats_no_write`, `test_source_reconnects_after_a_cancelled_migration`.
 - **Cost.** If another program has used the destination, and the source's guest sends no request between then and its
   gateway's restart, the requests that it sends during the restart get `EIO`.
+- **Later.** The fix of [DATA-63](bug-data-63-vhost-dirty-log.md) removed the migration of vhost-user guests, and with it the
+  detection of a stale source and its tests. `test_vhost_user_guest_is_refused_every_migration` replaces them.

@@ -6,6 +6,7 @@
 #include "base/layers.h"
 #include "protocol/access_policy.h"
 #include "protocol/messages/access_methods.h"
+#include "protocol/messages/export_address.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/upgrade_methods.h"
 
@@ -33,6 +34,9 @@ Result<void> check_protocol(Session& session, const AttachmentOptions& options) 
   }
   if (!options.tcp_address.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "--tcp needs --protocol nbd");
+  }
+  if (options.is_migrating) {
+    return check_migration_protocol(*options.protocol);
   }
   return session.call_monitor(kGetUpgradeStatus, {}).and_then([](const auto& status) {
     return status.is_finalized()

@@ -77,6 +77,7 @@ def test_guest_runs_through_gateway_restarts_and_starts_after_a_reboot(site, pro
     console.wait_for_rounds()
 
 
+@pytest.mark.parametrize("protocol", ["nbd"])
 def test_guest_migrates_with_unchanged_xml(site):
     console, source, add_hypervisor = site
     destination = add_hypervisor()

@@ -10,8 +10,9 @@ import subprocess
 
 import gateway_support
 import pytest
-from dev_cluster import GIB, MIB, SECTOR_BYTES, wait_until
+from dev_cluster import GIB, MIB, SECTOR_BYTES, run_command, wait_until
 from kobalt_bench import guest
+from kobalt_bench.control import BenchmarkError
 
 VOLUME_BYTES = 20 * GIB
 
@@ -140,10 +141,13 @@ def test_guest_survives_gateway_restarts_and_sees_a_resize(hosts):
     assert qemu.console.list_rounds()[-1] == 40 * GIB // SECTOR_BYTES
 
 
-def test_vhost_user_guest_survives_gateway_crashes_and_migrates(hosts):
+def get_vhost_user_example():
+    return get_examples("vhost-user", "sh")[0].replace("4G", f"{guest.MEMORY_KIB}K")
+
+
+def test_vhost_user_guest_survives_gateway_crashes(hosts):
     cluster = hosts.cluster
-    example = get_examples("vhost-user", "sh")[0].replace("4G", f"{guest.MEMORY_KIB}K")
-    source = hosts.start_example("gateway-1", example)
+    source = hosts.start_example("gateway-1", get_vhost_user_example())
     for server in cluster.locate_replicas(0, "vm-1")[:2]:
         source.console.wait_for_rounds()
         cluster.pause_processes(server)
@@ -157,23 +161,45 @@ def test_vhost_user_guest_survives_gateway_crashes_and_migrates(hosts):
         )
         cluster.start_processes("gateway-1")
     wait_until(lambda: source.console.list_rounds()[-1] == 40 * GIB // SECTOR_BYTES, "it grows")
+    cluster.kill_processes("gateway-1")
+    cluster.start_processes("gateway-1")
+    source.console.wait_for_rounds()
 
-    destination = hosts.start_example(
-        "gateway-2",
-        example.replace("--protocol vhost-user", "--migrate").rstrip() + " -incoming defer",
-    )
-    start_migration(source, destination)
-    source.wait_for_migration("completed")
-    hosts.end_qemu("gateway-1", source)
-    destination.console.wait_for_rounds()
-    cluster.kill_processes("gateway-2")
-    cluster.start_processes("gateway-2")
-    destination.console.wait_for_rounds()
+
+def test_vhost_user_guest_is_refused_every_migration(hosts):
+    cluster = hosts.cluster
+    source = hosts.start_example("gateway-1", get_vhost_user_example())
+    source.console.wait_for_rounds(1)
+    with pytest.raises(BenchmarkError, match="Migration disabled"):
+        source.run_command("migrate", {"uri": f"unix:{hosts.directory}/absent"})
+
+    def check_sharing_refused(*options):
+        arguments = ("volume", "attach", "vm-1", "--migrate", "--gateway", "gateway-2", *options)
+        assert "--protocol nbd" in cluster.run_kobalt(*arguments, check=False).stderr
+        assert cluster.query_json("volume", "info", "vm-1")["sharer"] is None
+
+    check_sharing_refused()
+    check_sharing_refused("--protocol", "nbd")
+
+    # QEMU permits a migration while its gateway is down, so none may find a destination.
+    second_example = get_vhost_user_example().replace("--protocol", "--may-exist --protocol")
+    cluster.kill_processes("gateway-1")
+    cluster.start_processes("gateway-1")
+    command = hosts.build_command("gateway-1", second_example.rstrip() + " -incoming defer")
+    process = run_command(*command, "-m", f"{guest.MEMORY_KIB}K", "-display", "none", check=False)
+    assert "vhost_backend_init failed" in process.stderr
+    source.console.wait_for_rounds()
+    source.kill_process()
+    successor = hosts.start_example("gateway-1", second_example)
+    successor.console.wait_for_rounds(1)
+
+    hosts.end_qemu("gateway-1", successor)
+    cluster.attach_volume("vm-1", "--gateway", "gateway-1")
+    check_sharing_refused("--protocol", "vhost-user")
 
 
 def test_paused_vhost_user_guest_continues_after_a_gateway_restart(hosts):
-    example = get_examples("vhost-user", "sh")[0].replace("4G", f"{guest.MEMORY_KIB}K")
-    qemu = hosts.start_example("gateway-1", example)
+    qemu = hosts.start_example("gateway-1", get_vhost_user_example())
     qemu.console.wait_for_rounds(1)
     qemu.run_command("stop")
     hosts.cluster.kill_processes("gateway-1")
@@ -191,8 +217,7 @@ def test_paused_vhost_user_guest_continues_after_a_gateway_restart(hosts):
 
 def test_vhost_user_guest_that_is_not_running_keeps_its_connection_in_a_restart(hosts):
     cluster = hosts.cluster
-    example = get_examples("vhost-user", "sh")[0].replace("4G", f"{guest.MEMORY_KIB}K")
-    source = hosts.start_example("gateway-1", example)
+    source = hosts.start_example("gateway-1", get_vhost_user_example())
     source.console.wait_for_rounds(1)
     source.run_command("stop")
     for command in ("cont", "query-status"):
@@ -201,18 +226,11 @@ def test_vhost_user_guest_that_is_not_running_keeps_its_connection_in_a_restart(
         source.run_command(command)
         source.console.wait_for_rounds()
 
-    destination = hosts.start_example(
-        "gateway-2",
-        example.replace("--protocol vhost-user", "--migrate").rstrip() + " -incoming defer",
-    )
     source.run_command("stop")
-    start_migration(source, destination)
-    source.wait_for_migration("completed")
-    destination.wait_for_migration("completed")
-    cluster.stop_processes("gateway-2")
+    cluster.stop_processes("gateway-1")
     # QEMU answers only when it has started the device.
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        resumed = executor.submit(destination.run_command, "cont")
-        cluster.start_processes("gateway-2")
+        resumed = executor.submit(source.run_command, "cont")
+        cluster.start_processes("gateway-1")
         resumed.result()
-    destination.console.wait_for_rounds()
+    source.console.wait_for_rounds()

@@ -116,8 +116,8 @@ class VolumeDriver:
         self._attach_time_ns = time.monotonic_ns()
         self._load = self._start_load(target, self._workload)
 
-    def _attach_volume(self, gateway: str, options: str = "") -> None:
-        protocol = f"--protocol {self._protocol}"
+    def _attach_volume(self, gateway: str, options: str = "", protocol_name: str = "") -> None:
+        protocol = f"--protocol {protocol_name or self._protocol}"
         result = self._command_line.try_command(
             f"volume attach {self._volume} --gateway {gateway} {protocol} {options}"
         )
@@ -160,13 +160,16 @@ class VolumeDriver:
     def _reconnect_load(self) -> None:
         self._load.request_reconnect()
 
-    def _reattach_volume(self) -> None:
+    def _reattach_volume(self, protocol_name: str = "") -> None:
         """Detaches with requests in flight, and attaches on any gateway."""
         self._detach_target(self._load.target)
         self._load.stop_requests()
-        self._attach_volume(self._choose_gateway())
+        self._attach_volume(self._choose_gateway(), protocol_name=protocol_name)
 
     def _share_volume(self) -> Target:
+        """A vhost-user volume changes to NBD first, because only that can be shared."""
+        if self._protocol != "nbd":
+            self._reattach_volume("nbd")
         gateway = self._choose_gateway(self._load)
         uri = self._commands.attach_volume(self._volume, gateway, "--migrate")
         return dataclasses.replace(
@@ -189,6 +192,8 @@ class VolumeDriver:
             standby = dataclasses.replace(source, attachment=self._load.target.attachment)
             self._read_from_standby(standby)
         self._detach_target(standby)
+        if self._protocol != "nbd":
+            self._reattach_volume()
 
     def _write_from_two_gateways(self) -> None:
         """A fault may then fence either gateway, so a forced attach ends the migration."""

@@ -3,10 +3,10 @@
 import contextlib
 import time
 
-from dev_cluster import STALL_SECONDS, wait_until
+from dev_cluster import STALL_SECONDS
 from known_bug import HANG_SECONDS, check_symptom_absent, mark_known_bug, poll_until
 from kobalt_bench import guest
-from test_qemu import VOLUME_BYTES, Hosts, get_examples, start_migration
+from test_qemu import VOLUME_BYTES, Hosts, get_examples
 
 
 @mark_known_bug("HANG-41", is_strict=False)
@@ -30,23 +30,4 @@ def test_vhost_user_guest_survives_the_restart_after_a_crash_during_its_pause(
         has_continued = poll_until(
             lambda: len(qemu.console.list_rounds()) >= expected_count, 2 * HANG_SECONDS
         )
-    check_symptom_absent(has_continued, "the guest's disk hangs")
-
-
-@mark_known_bug("HANG-54")
-def test_vhost_user_guest_survives_a_crash_of_the_destination_gateway(start_cluster, tmp_path):
-    cluster = start_cluster(servers=3, gateways=2)
-    cluster.create_volume("vm-1", VOLUME_BYTES)
-    example = get_examples("vhost-user", "sh")[0].replace("4G", f"{guest.MEMORY_KIB}K")
-    incoming = example.replace("--protocol vhost-user", "--migrate").rstrip() + " -incoming defer"
-    with contextlib.ExitStack() as stack:
-        hosts = Hosts(cluster, tmp_path, stack)
-        source = hosts.start_example("gateway-1", example)
-        source.console.wait_for_rounds(1)
-        destination = hosts.start_example("gateway-2", incoming)
-        cluster.kill_processes("gateway-2")
-        start_migration(source, destination)
-        wait_until(lambda: destination.run_command("query-status")["running"], "the guest runs")
-        cluster.start_processes("gateway-2")
-        has_continued = poll_until(lambda: len(destination.console.list_rounds()) >= 3)
     check_symptom_absent(has_continued, "the guest's disk hangs")

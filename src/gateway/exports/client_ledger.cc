@@ -76,28 +76,20 @@ Result<void> ClientLedger::admit_client(const proto::ClientId& client) {
   return {};
 }
 
-std::optional<Generation> ClientLedger::record_guest_start(const proto::ClientId& client,
-                                                           Generation generation) {
+Result<void> ClientLedger::admit_guest(const proto::ClientId& client) {
+  forget_exited_processes();
   proto::ProcessRecord* record = find_record(client.process());
-  // One record stands for all invisible processes.
-  if (record == nullptr || client.process().pid() == 0) {
-    return std::nullopt;
+  for (const proto::ProcessRecord& other : state_.clients().processes()) {
+    if (&other != record && other.has_guest() && !other.is_revoked()) {
+      return make_error(ErrorCode::kInUse, "pid={} already runs a guest on this volume",
+                        other.process().pid());
+    }
   }
-  if (record->has_guest_start_generation()) {
-    return record->guest_start_generation();
+  // The record of the invisible processes never expires.
+  if (record != nullptr && client.process().pid() != 0) {
+    record->set_has_guest(true);
   }
-  record->set_guest_start_generation(generation);
-  return std::nullopt;
-}
-
-bool ClientLedger::advance_guest_generation(const proto::ClientId& client, Generation generation) {
-  proto::ProcessRecord* record = find_record(client.process());
-  if (record == nullptr || !record->has_guest_start_generation() ||
-      record->guest_start_generation() >= generation) {
-    return false;
-  }
-  record->set_guest_start_generation(generation);
-  return true;
+  return {};
 }
 
 void ClientLedger::release_client(const proto::ClientId& client) {

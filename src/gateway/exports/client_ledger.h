@@ -24,11 +24,10 @@ class ClientLedger {
 
   /// Records a connection, or fails with kFenced.
   Result<void> admit_client(const proto::ClientId& client);
-  /// See ClientGate. `generation` is the volume's present one.
-  std::optional<Generation> record_guest_start(const proto::ClientId& client,
-                                               Generation generation);
-  /// Replaces the generation that record_guest_start has recorded. Returns whether it has changed.
-  bool advance_guest_generation(const proto::ClientId& client, Generation generation);
+  /// Records that an admitted client runs a guest on vhost-user. Fails with kInUse if another one
+  /// does. QEMU would migrate to it while the gateway is down, then reconnect, and repeat writes
+  /// that its guest has overwritten since.
+  Result<void> admit_guest(const proto::ClientId& client);
   /// An admitted client has ended one connection explicitly.
   void release_client(const proto::ClientId& client);
 

@@ -80,8 +80,15 @@ proto::ExportInfo Export::describe_export() const {
 
 bool Export::admit_client(const proto::ClientId& client) {
   KOBALT_CHECK(!is_stopped_);
-  const Result<void> admitted =
-      ledger_.admit_client(client).and_then([this] { return host_.save_export(state_); });
+  return commit_admission(ledger_.admit_client(client));
+}
+
+bool Export::admit_guest(const proto::ClientId& client) {
+  return commit_admission(ledger_.admit_guest(client));
+}
+
+bool Export::commit_admission(const Result<void>& admission) {
+  const Result<void> admitted = admission.and_then([this] { return host_.save_export(state_); });
   if (!admitted) {
     spdlog::warn("volume {}: refusing a client: {}", state_.name(), admitted.error().message);
   }
@@ -91,19 +98,6 @@ bool Export::admit_client(const proto::ClientId& client) {
 void Export::release_client(const proto::ClientId& client) {
   ledger_.release_client(client);
   save_clients();
-}
-
-std::optional<Generation> Export::record_guest_start(const proto::ClientId& client) {
-  const std::optional<Generation> first_generation =
-      ledger_.record_guest_start(client, volume_->get_generation());
-  save_clients();
-  return first_generation;
-}
-
-void Export::record_guest_request(const proto::ClientId& client) {
-  if (ledger_.advance_guest_generation(client, volume_->get_generation())) {
-    save_clients();
-  }
 }
 
 void Export::save_clients() {

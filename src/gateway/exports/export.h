@@ -47,8 +47,9 @@ class Export final : private ClientGate {
  private:
   [[nodiscard]] bool admit_client(const proto::ClientId& client) override;
   void release_client(const proto::ClientId& client) override;
-  std::optional<Generation> record_guest_start(const proto::ClientId& client) override;
-  void record_guest_request(const proto::ClientId& client) override;
+  bool admit_guest(const proto::ClientId& client) override;
+  /// Saves the records if `admission` has succeeded. Returns whether both have.
+  bool commit_admission(const Result<void>& admission);
   void save_clients();
   [[nodiscard]] std::string get_legacy_socket_path() const;
   [[nodiscard]] std::string format_address() const;

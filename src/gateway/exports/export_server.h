@@ -18,13 +18,8 @@ class ClientGate {
   [[nodiscard]] virtual bool admit_client(const proto::ClientId& client) = 0;
   /// An admitted client has declared that it will not use the connection or open it again.
   virtual void release_client(const proto::ClientId& client) = 0;
-  /// An admitted client is about to start a queue in its guest's memory. If it has done so on an
-  /// earlier connection, returns the last generation in which that guest is known to have run here.
-  virtual std::optional<Generation> record_guest_start(const proto::ClientId& /*client*/) {
-    return std::nullopt;
-  }
-  /// That guest has a request running, and has not migrated away. This gateway is the writer.
-  virtual void record_guest_request(const proto::ClientId& /*client*/) {}
+  /// An admitted client runs a guest on vhost-user. Returns whether it may.
+  [[nodiscard]] virtual bool admit_guest(const proto::ClientId& /*client*/) { return true; }
 };
 
 /// The listeners and the connections of one export. Destruction closes them all.

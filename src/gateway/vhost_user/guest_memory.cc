@@ -1,16 +1,12 @@
 #include "gateway/vhost_user/guest_memory.h"
 
 #include <algorithm>
-#include <atomic>
 #include <utility>
 
 namespace kobalt::vhost_user {
 namespace {
 
 constexpr Duration kUnmapDelay = std::chrono::seconds(10);
-/// The log has one bit per page.
-constexpr std::uint64_t kLogPageBytes = 4096;
-constexpr std::uint64_t kMaxLogBytes = std::uint64_t{8} << 30;
 
 }  // namespace
 
@@ -92,7 +88,7 @@ bool GuestMemory::visit_parts(std::span<const GuestRange> ranges, std::uint64_t 
       }
       const std::size_t part_bytes =
           std::min({bytes.size(), size_bytes, range.size_bytes - offset_bytes});
-      visitor(address, bytes.first(part_bytes));
+      visitor(bytes.first(part_bytes));
       offset_bytes += part_bytes;
       size_bytes -= part_bytes;
     }
@@ -107,7 +103,7 @@ bool GuestMemory::visit_parts(std::span<const GuestRange> ranges, std::uint64_t 
 bool GuestMemory::read_bytes(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,
                              std::span<std::byte> destination) const {
   return visit_parts(ranges, offset_bytes, destination.size(),
-                     [&](std::uint64_t /*address*/, ByteSpan part) {
+                     [&](ByteSpan part) {
                        copy_bytes(part, destination.data());
                        destination = destination.subspan(part.size());
                      });
@@ -116,32 +112,10 @@ bool GuestMemory::read_bytes(std::span<const GuestRange> ranges, std::uint64_t o
 bool GuestMemory::write_bytes(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,
                               ByteSpan source) const {
   return visit_parts(ranges, offset_bytes, source.size(),
-                     [&](std::uint64_t address, std::span<std::byte> part) {
+                     [&](std::span<std::byte> part) {
                        copy_bytes(source.first(part.size()), part.data());
                        source = source.subspan(part.size());
-                       log_write(address, part.size());
                      });
-}
-
-Result<void> GuestMemory::set_log(const FileDescriptor& file, FileRange range) {
-  if (range.size_bytes > kMaxLogBytes) {
-    return make_error(ErrorCode::kProtocolError, "the log exceeds {} bytes", kMaxLogBytes);
-  }
-  return SharedMapping::map_file(file, range).map([this](SharedMapping mapping) {
-    log_ = std::move(mapping);
-  });
-}
-
-void GuestMemory::log_write(std::uint64_t guest_address, std::size_t size_bytes) const {
-  if (!is_logging_) {
-    return;
-  }
-  const std::span<std::byte> log = log_.get_bytes();
-  const std::uint64_t last_page = (guest_address + size_bytes - 1) / kLogPageBytes;
-  for (std::uint64_t page = guest_address / kLogPageBytes;
-       page <= last_page && page / 8 < log.size(); ++page) {
-    std::atomic_ref(reinterpret_cast<std::uint8_t&>(log[page / 8])).fetch_or(1U << (page % 8));
-  }
 }
 
 }  // namespace kobalt::vhost_user

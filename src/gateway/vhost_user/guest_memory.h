@@ -16,8 +16,8 @@ struct GuestRange {
   std::uint32_t size_bytes = 0;
 };
 
-/// A guest's memory, and the log of the pages that the device changes during a live migration. The
-/// guest may change any byte at any time, so whatever is validated must be copied first.
+/// A guest's memory. The guest may change any byte at any time, so whatever is validated must be
+/// copied first.
 class GuestMemory {
  public:
   static constexpr std::size_t kMaxRegionCount = 256;
@@ -45,11 +45,6 @@ class GuestMemory {
   [[nodiscard]] bool write_bytes(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,
                                  ByteSpan source) const;
 
-  Result<void> set_log(const FileDescriptor& file, FileRange range);
-  void set_logging(bool is_logging) { is_logging_ = is_logging; }
-  /// Call it after changing guest memory other than through write_bytes.
-  void log_write(std::uint64_t guest_address, std::size_t size_bytes) const;
-
  private:
   struct Region {
     RegionDescription description;
@@ -60,7 +55,7 @@ class GuestMemory {
   /// Returns the bytes from `address` to the end of its region, or none.
   [[nodiscard]] std::span<std::byte> find_bytes(std::uint64_t RegionDescription::* base,
                                                 std::uint64_t address) const;
-  /// Calls `visitor(guest address, mapped bytes)` for each contiguous part.
+  /// Calls `visitor(mapped bytes)` for each contiguous part.
   template <typename Visitor>
   bool visit_parts(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,
                    std::size_t size_bytes, Visitor visitor) const;
@@ -71,8 +66,6 @@ class GuestMemory {
   std::vector<Region> regions_;
   std::uint64_t revision_ = 1;
   Timer unmap_timer_;
-  SharedMapping log_;
-  bool is_logging_ = false;
 };
 
 }  // namespace kobalt::vhost_user

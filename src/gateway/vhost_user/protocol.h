@@ -20,7 +20,6 @@ enum class RequestType : std::uint32_t {
   kSetOwner = 3,
   kResetOwner = 4,
   kSetMemoryTable = 5,
-  kSetLogBase = 6,
   kSetQueueSize = 8,
   kSetQueueAddresses = 9,
   kSetQueueBase = 10,
@@ -51,12 +50,10 @@ inline constexpr std::uint32_t kNeedReplyFlag = 1U << 3;
 constexpr std::uint64_t make_feature(unsigned bit_index) { return std::uint64_t{1} << bit_index; }
 
 // Negotiated together with the device's features.
-inline constexpr std::uint64_t kLogAllFeature = make_feature(26);
 inline constexpr std::uint64_t kProtocolFeaturesFeature = make_feature(30);
 
 // Protocol features.
 inline constexpr std::uint64_t kMultipleQueuesFeature = make_feature(0);
-inline constexpr std::uint64_t kSharedLogFeature = make_feature(1);
 inline constexpr std::uint64_t kReplyAckFeature = make_feature(3);
 inline constexpr std::uint64_t kBackEndChannelFeature = make_feature(5);
 inline constexpr std::uint64_t kConfigFeature = make_feature(9);
@@ -78,14 +75,14 @@ struct QueueValue {
   std::uint32_t value;
 };
 
-/// The rings' addresses are the front end's, and `used_guest_address` is the guest's.
+/// The rings' addresses are the front end's.
 struct QueueAddresses {
   std::uint32_t queue_index;
   std::uint32_t flags;
   std::uint64_t descriptor_address;
   std::uint64_t used_address;
   std::uint64_t available_address;
-  std::uint64_t used_guest_address;
+  std::uint64_t unused_log_address;
 };
 
 struct RegionDescription {

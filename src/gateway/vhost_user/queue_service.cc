@@ -7,13 +7,6 @@
 
 namespace kobalt::vhost_user {
 
-void QueueService::set_addresses(const QueueAddresses& addresses) {
-  settings_.addresses = addresses;
-  if (queue_) {
-    queue_->set_used_guest_address(addresses.used_guest_address);
-  }
-}
-
 Result<void> QueueService::start_queue(FileDescriptor kick) {
   if (!queue_) {
     is_broken_ = false;

@@ -18,7 +18,6 @@ class QueueService {
 
   /// Changes take effect at the next start.
   QueueSettings& get_settings() { return settings_; }
-  void set_addresses(const QueueAddresses& addresses);
 
   /// Starts the queue unless it runs. The guest notifies the device through `kick`.
   Result<void> start_queue(FileDescriptor kick);

@@ -91,8 +91,7 @@ std::size_t RequestRunner::start_piece(std::size_t request_index) {
     return 0;
   }
   Buffer data = piece.action == BlockAction::kWrite ? Buffer::allocate(piece.size_bytes) : Buffer();
-  if (!is_closed() &&
-      context_.memory.read_bytes(request.chain.readable_ranges,
+  if (context_.memory.read_bytes(request.chain.readable_ranges,
                                  kBlockHeaderBytes + request.completed_bytes, data.get_span())) {
     queue_.mark_started(request.chain.head_index);
     context_.executor.submit_request(*this, piece, std::move(data));
@@ -110,9 +109,6 @@ void RequestRunner::handle_completion(const GuestRequest& piece, Result<GuestRep
       reply && context_.memory.write_bytes(request.chain.writable_ranges, request.completed_bytes,
                                            reply->data.get_span());
   request.completed_bytes += piece.size_bytes;
-  if (reply) {
-    report_request();
-  }
   if (!is_success) {
     finish_request(piece.source_tag, BlockStatus::kIoError, 0);
   } else if (request.completed_bytes < request.command.size_bytes) {
@@ -122,26 +118,6 @@ void RequestRunner::handle_completion(const GuestRequest& piece, Result<GuestRep
                    piece.is_mutation() ? 0 : request.completed_bytes);
   }
   progress_handler_();
-}
-
-// QEMU restarts its queues when it reconnects, even after its guest has migrated. They still hold
-// the requests that the destination has completed and overwritten since.
-bool RequestRunner::is_closed() const {
-  const std::optional<Generation> generation = queue_.get_idle_guest_generation();
-  return generation && context_.executor.get_volume().has_other_writer_since(*generation);
-}
-
-bool RequestRunner::confirm_liveness() {
-  report_request();
-  return true;
-}
-
-void RequestRunner::report_request() {
-  const Volume& volume = context_.executor.get_volume();
-  if (volume.get_generation() != reported_generation_ && volume.is_writer() && !is_closed()) {
-    reported_generation_ = volume.get_generation();
-    context_.request_handler();
-  }
 }
 
 void RequestRunner::finish_request(std::size_t request_index, BlockStatus status,

@@ -17,8 +17,6 @@ struct DeviceContext {
   const GuestMemory& memory;
   const DiskIdentity& identity;
   WriteOrder& write_order;
-  /// Runs when a queue first uses an attachment of which this gateway is the writer.
-  Task& request_handler;
 };
 
 /// Carries out the requests of one virtqueue. A write's data is copied out of the guest's memory
@@ -54,9 +52,6 @@ class RequestRunner final : private RequestSource {
   /// Returns the cost of the piece, or 0 if it must wait for memory.
   std::size_t start_piece(std::size_t request_index);
   void handle_completion(const GuestRequest& piece, Result<GuestReply> reply) override;
-  [[nodiscard]] bool is_closed() const override;
-  bool confirm_liveness() override;
-  void report_request();
   void finish_request(std::size_t request_index, BlockStatus status, std::uint64_t written_bytes);
 
   DeviceContext context_;
@@ -67,7 +62,6 @@ class RequestRunner final : private RequestSource {
   /// The requests whose next piece has not started.
   std::deque<std::size_t> waiting_indexes_;
   std::vector<std::uint64_t> completed_write_ids_;
-  Generation reported_generation_ = 0;
   MemoryRetryTimer memory_timer_;
 };
 

@@ -53,10 +53,8 @@ void Server::add_connection(FileDescriptor socket, FileDescriptor back_end_chann
   connections_.emplace_back(loop_, executor_, identity_, client, [this](const Connection& closed) {
     connections_.remove_if([&](const Connection& other) { return &other == &closed; });
   });
-  connections_.back().get_session().set_start_handler(
-      [this, client] { return gate_.record_guest_start(client); });
-  connections_.back().get_session().set_request_handler(
-      [this, client] { gate_.record_guest_request(client); });
+  connections_.back().get_session().set_guest_handler(
+      [this, client] { return volume_.is_read_only() || gate_.admit_guest(client); });
   connections_.back().get_session().set_back_end_channel(std::move(back_end_channel));
   if (!connections_.back().adopt_socket(std::move(socket))) {
     connections_.pop_back();

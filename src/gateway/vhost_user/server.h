@@ -9,7 +9,6 @@
 
 namespace kobalt::vhost_user {
 
-/// A migration within one machine needs two.
 inline constexpr std::size_t kMaxConnectionCount = 4;
 
 /// Exports one volume as a virtio block device. No write from a connection that its front end has

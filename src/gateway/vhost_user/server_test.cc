@@ -181,20 +181,14 @@ TEST_F(VhostUserServerTest, RepeatedWriteDoesNotRevertALaterOne) {
   EXPECT_EQ(volume.contents[kOffsetBytes + kChunkBytes], 'l');
 }
 
-TEST_F(VhostUserServerTest, MigrationGetsTheDirtyPagesAndTheBaseOfRunningRequests) {
-  constexpr std::uint64_t kLogAddress = kMiB;
+TEST_F(VhostUserServerTest, QueueStopsWhenItsRunningRequestsHaveCompleted) {
   submit_request(0, VIRTIO_BLK_T_IN, 0, {kDataAddress + kSectorBytes, kBlockBytes});
-  guest.send_request(RequestType::kSetLogBase, encode_struct(FileRange{64, kLogAddress}),
-                     {guest.get_memory_descriptor()});
-  EXPECT_NE(guest.receive_bytes(), "");
-  guest.send_request(RequestType::kSetFeatures, encode_struct(kVersion1Feature | kLogAllFeature));
   guest.send_request(RequestType::kGetQueueBase, encode_struct(QueueValue{}));
   submit_request(1, VIRTIO_BLK_T_IN, 0);
   EXPECT_EQ(guest.receive_bytes(), "");
 
   complete_requests();
   EXPECT_TRUE(guest.receive_bytes().ends_with(encode_struct(QueueValue{0, 1})));
-  EXPECT_EQ(guest.read_memory(kLogAddress, 1)[0], 0b1101);
   EXPECT_EQ(get_status(1), kPendingStatus);
 }
 

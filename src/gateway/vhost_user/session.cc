@@ -8,7 +8,9 @@
 namespace kobalt::vhost_user {
 namespace {
 
-constexpr std::uint64_t kProtocolFeatures = kMultipleQueuesFeature | kSharedLogFeature |
+/// Without a log of changed pages, QEMU refuses to migrate. It would drop the log unread whenever
+/// the gateway restarts, and the guest would arrive with outdated pages.
+constexpr std::uint64_t kProtocolFeatures = kMultipleQueuesFeature |
                                             kReplyAckFeature | kBackEndChannelFeature |
                                             kConfigFeature;
 constexpr std::size_t kMaxConfigBytes = 256;
@@ -37,7 +39,7 @@ Session::Session(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& i
     : loop_(loop),
       memory_(loop),
       write_order_([this] { return is_recovering(); }, [this] { schedule_queues(); }),
-      context_{executor, memory_, identity, write_order_, request_handler_},
+      context_{executor, memory_, identity, write_order_},
       queue_start_timer_(loop),
       size_report_timer_(loop) {}
 
@@ -72,6 +74,9 @@ Result<Session::Reply> Session::answer_query(RequestType type, ByteReader& reade
       // libblkio, which sets the owner first, requires memory slots. With them QEMU would send each
       // region only once, but QEMU 7.2 does not notice a new gateway while its guest is paused.
       has_memory_slots_ = has_owner_;
+      if (!has_owner_ && !guest_handler_()) {
+        return make_error(ErrorCode::kInUse, "the guest was refused");
+      }
       return make_number_reply(kProtocolFeatures | (has_memory_slots_ ? kMemorySlotsFeature : 0));
     case RequestType::kGetQueueCount:
       return make_number_reply(kMaxQueueCount);
@@ -79,10 +84,6 @@ Result<Session::Reply> Session::answer_query(RequestType type, ByteReader& reade
       return make_number_reply(GuestMemory::kMaxRegionCount);
     case RequestType::kGetConfig:
       return read_config(reader);
-    case RequestType::kSetLogBase:
-      return memory_.set_log(take_descriptor(request), read_struct<FileRange>(reader)).map([] {
-        return make_number_reply(0);
-      });
     default:
       return configure_device(type, reader, request).map([] { return Reply(); });
   }
@@ -135,7 +136,7 @@ Result<void> Session::configure_queue(RequestType type, ByteReader& reader, Body
       queue.get_settings().next_available_index = read_struct<QueueValue>(reader).value;
       return {};
     case RequestType::kSetQueueAddresses:
-      queue.set_addresses(read_struct<QueueAddresses>(reader));
+      queue.get_settings().addresses = read_struct<QueueAddresses>(reader);
       return {};
     case RequestType::kSetQueueEnabled:
       queue.set_enabled(read_struct<QueueValue>(reader).value != 0);
@@ -144,10 +145,6 @@ Result<void> Session::configure_queue(RequestType type, ByteReader& reader, Body
       queue.set_call(take_descriptor(request));
       return {};
     case RequestType::kSetQueueKick:
-      if (start_handler_) {
-        guest_start_generation_ = std::exchange(start_handler_, nullptr)();
-      }
-      queue.get_settings().guest_start_generation = guest_start_generation_;
       queue.get_settings().has_event_index = (features_ & kEventIndexFeature) != 0;
       if ((features_ & kProtocolFeaturesFeature) == 0) {
         queue.set_enabled(true);
@@ -169,7 +166,6 @@ Result<void> Session::set_features(std::uint64_t features) {
   }
   features_ = features;
   is_starting_ = true;
-  memory_.set_logging((features & kLogAllFeature) != 0);
   return {};
 }
 
@@ -233,7 +229,7 @@ void Session::schedule_queues() {
 }
 
 std::uint64_t Session::get_offered_features() const {
-  return get_device_features(context_.executor.get_volume()) | kLogAllFeature |
+  return get_device_features(context_.executor.get_volume()) |
          kProtocolFeaturesFeature;
 }
 

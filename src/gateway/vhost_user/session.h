@@ -17,15 +17,13 @@ class Session {
   /// `executor` and `identity` outlive the session.
   Session(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& identity);
 
+  /// Runs when the front end turns out to be QEMU, and returns whether that may use the device.
+  using GuestHandler = absl::AnyInvocable<bool()>;
+  void set_guest_handler(GuestHandler handler) { guest_handler_ = std::move(handler); }
+
   /// Handles one request at a time. `callback` may run inside the call, and may destroy the
   /// session. The session cannot continue after an error.
   void handle_request(RequestType type, Body request, Callback<Reply> callback);
-
-  /// Runs before the first queue starts, and returns QueueSettings::guest_start_generation.
-  using StartHandler = absl::AnyInvocable<std::optional<Generation>()>;
-  void set_start_handler(StartHandler handler) { start_handler_ = std::move(handler); }
-  /// See DeviceContext::request_handler.
-  void set_request_handler(Task handler) { request_handler_ = std::move(handler); }
 
   /// Whether the device is stopped, and the front end will send all of its settings with the next
   /// start. A new session that has the same back-end channel can then replace this one.
@@ -55,7 +53,6 @@ class Session {
   LinuxEventLoop& loop_;
   GuestMemory memory_;
   WriteOrder write_order_;
-  Task request_handler_ = [] {};
   DeviceContext context_;
   bool has_owner_ = false;
   /// The front end sends each memory region only once.
@@ -72,8 +69,7 @@ class Session {
   /// 0 until the front end reads it, which it does not do when it reconnects.
   std::uint64_t reported_size_bytes_ = 0;
   Timer size_report_timer_;
-  StartHandler start_handler_;
-  std::optional<Generation> guest_start_generation_;
+  GuestHandler guest_handler_;
 };
 
 }  // namespace kobalt::vhost_user

@@ -46,7 +46,7 @@ class TestFrontEnd {
     send_request(RequestType::kSetQueueSize, encode_struct(QueueValue{0, kQueueSize}));
     send_request(
         RequestType::kSetQueueAddresses,
-        encode_struct(QueueAddresses{0, 0, 0, kUsedAddress, kAvailableAddress, kUsedAddress}));
+        encode_struct(QueueAddresses{0, 0, 0, kUsedAddress, kAvailableAddress}));
     send_request(RequestType::kSetQueueKick, encode_struct(std::uint64_t{0}),
                  {get_kick_descriptor()});
   }

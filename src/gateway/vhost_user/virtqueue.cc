@@ -66,8 +66,7 @@ Result<void> Virtqueue::recover_requests() {
   pending_heads_.resize(settings_.size);
   ring_indexes_.resize(settings_.size);
   used_index_ = available_index_ = load_field(used_[kIndexField]);
-  initial_offered_index_ = load_field(available_[kIndexField]);
-  const std::uint16_t offered_count = initial_offered_index_ - used_index_;
+  const std::uint16_t offered_count = load_field(available_[kIndexField]) - used_index_;
   std::uint16_t pending_count = load_field(used_[get_event_field()]) - used_index_;
   // Another kind of device has left the event index behind.
   if (pending_count > std::min<std::uint32_t>(offered_count, settings_.size)) {
@@ -123,9 +122,7 @@ Result<bool> Virtqueue::take_request(DescriptorChain& chain) {
     return read_chain(chain).map([] { return true; });
   }
   // The event index already asks the guest to notify the device of the next request.
-  const std::uint16_t offered_index = load_field(available_[kIndexField]);
-  has_new_request_ |= offered_index != initial_offered_index_;
-  const std::uint16_t available_count = offered_index - available_index_;
+  const std::uint16_t available_count = load_field(available_[kIndexField]) - available_index_;
   if (available_count == 0) {
     return false;
   }
@@ -246,12 +243,7 @@ bool Virtqueue::publish_completions() {
 
 void Virtqueue::store_used_field(std::size_t field_index, std::uint16_t value) {
   if (load_field(used_[field_index]) != value) {
-    const std::uint64_t address =
-        settings_.addresses.used_guest_address + field_index * sizeof(value);
-    // The first mark covers a crash just after the store.
-    memory_->log_write(address, sizeof(value));
     std::atomic_ref(used_[field_index]).store(value);
-    memory_->log_write(address, sizeof(value));
   }
 }
 

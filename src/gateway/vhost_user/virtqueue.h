@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/types.h"
 #include "gateway/vhost_user/guest_memory.h"
 
 namespace kobalt::vhost_user {
@@ -42,26 +41,18 @@ struct QueueSettings {
   QueueAddresses addresses{};
   std::uint16_t next_available_index = 0;
   bool has_event_index = false;
-  /// Set if the front end has reconnected: the volume's generation when its guest first ran here.
-  std::optional<Generation> guest_start_generation;
 };
 
 /// The device's side of one started queue. It trusts nothing in the guest's memory.
 ///
 /// Requests complete out of order, so the device that follows a crash must be told which ones are
-/// pending. That record is in the used ring, because only the guest's memory also survives a
-/// migration: the unpublished entries name the pending heads, and the ring's event index marks
-/// their end. A head carries a flag until its request starts. Later releases must read this layout.
+/// pending. That record is in the used ring: the unpublished entries name the pending heads, and
+/// the ring's event index marks their end. A head carries a flag until its request starts. Later
+/// releases must read this layout.
 class Virtqueue {
  public:
   /// Takes again the requests that were left pending. `memory` outlives the queue.
   static Result<Virtqueue> start_queue(const GuestMemory& memory, const QueueSettings& settings);
-
-  /// Returns QueueSettings::guest_start_generation until the guest adds a request, which shows that
-  /// it has not migrated away.
-  [[nodiscard]] std::optional<Generation> get_idle_guest_generation() const {
-    return has_new_request_ ? std::nullopt : settings_.guest_start_generation;
-  }
 
   /// Returns false if there is no request; the guest then notifies the device of the next one.
   /// Fails if the guest has broken the queue.
@@ -80,9 +71,6 @@ class Virtqueue {
   /// Whether the next request is one that the predecessor had started. Those are taken first.
   [[nodiscard]] bool has_interrupted_requests() const;
   [[nodiscard]] std::uint16_t get_next_available_index() const { return available_index_; }
-  void set_used_guest_address(std::uint64_t address) {
-    settings_.addresses.used_guest_address = address;
-  }
 
  private:
   struct UsedEntry {
@@ -118,9 +106,6 @@ class Virtqueue {
   std::uint16_t available_index_ = 0;
   std::uint16_t used_index_ = 0;
   bool has_published_ = false;
-  /// The guest's index when the queue started, and whether it has changed since.
-  std::uint16_t initial_offered_index_ = 0;
-  bool has_new_request_ = false;
   /// Trusted copies of the record: the heads by entry, and the ring indexes by head.
   std::vector<std::uint16_t> pending_heads_;
   std::vector<std::uint16_t> ring_indexes_;

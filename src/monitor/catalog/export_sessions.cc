@@ -81,9 +81,6 @@ void begin_export_session(const ChangeDraft& draft, proto::VolumeRecord& volume,
   record->mutable_gateway()->set_lock_id(lock_id);
   record->set_phase(proto::PHASE_RESERVED);
   record->set_session_id(draft.get_next_sequence());
-  if (const proto::ExportRecord* holder = find_export_session(volume, volume.holder())) {
-    record->set_protocol(holder->protocol());
-  }
 }
 
 void end_export_sessions(proto::VolumeRecord& volume) {

@@ -3,6 +3,7 @@
 #include "base/mutation.h"
 #include "monitor/catalog/export_sessions.h"
 #include "monitor/catalog/volume_record.h"
+#include "protocol/messages/export_address.h"
 
 namespace kobalt {
 namespace {
@@ -27,6 +28,11 @@ Result<void> add_member(const ChangeDraft& draft, proto::VolumeRecord& volume,
     return make_error(ErrorCode::kInUse,
                       "volume '{}' is attached to {}, which is not a gateway and cannot migrate it",
                       volume.name(), volume.holder());
+  }
+  if (const proto::ExportRecord* record = find_export_session(volume, volume.holder())) {
+    if (Result<void> validity = check_migration_protocol(record->protocol()); !validity) {
+      return validity;
+    }
   }
   volume.set_standby(name);
   volume.set_sharing_revision(volume.settings_revision() + 1);

@@ -93,7 +93,10 @@ Result<proto::OpenExportReply> grant_access(ChangeDraft& draft, proto::VolumeRec
     *record->mutable_gateway() = request.gateway();
     record->set_phase(proto::PHASE_OPEN);
     record->clear_clients();
-    if (const Result<void> applied = apply_export_settings(*record, request.settings()); !applied) {
+    const Result<void> applied = apply_export_settings(*record, request.settings()).and_then([&] {
+      return volume.standby().empty() ? Result<void>() : check_migration_protocol(record->protocol());
+    });
+    if (!applied) {
       return forward_error(applied);
     }
     if (volume.access_token() == 0) {

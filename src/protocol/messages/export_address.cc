@@ -74,4 +74,12 @@ Result<void> apply_export_settings(proto::ExportRecord& record,
   return {};
 }
 
+Result<void> check_migration_protocol(proto::ExportProtocol protocol) {
+  if (protocol != proto::PROTOCOL_NBD) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a vhost-user guest cannot migrate; both sides need --protocol nbd");
+  }
+  return {};
+}
+
 }  // namespace kobalt

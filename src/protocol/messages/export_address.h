@@ -30,4 +30,7 @@ std::string format_disk_serial(VolumeId volume_id);
 Result<void> apply_export_settings(proto::ExportRecord& record,
                                    const proto::ExportSettings& settings);
 
+/// Fails unless a volume that is exported with `protocol` may be shared for a migration.
+Result<void> check_migration_protocol(proto::ExportProtocol protocol);
+
 }  // namespace kobalt
