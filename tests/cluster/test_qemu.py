@@ -7,6 +7,7 @@ import json
 import shlex
 import signal
 import subprocess
+import time
 
 import gateway_support
 import pytest
@@ -213,6 +214,17 @@ def test_paused_vhost_user_guest_continues_after_a_gateway_restart(hosts):
     wait_until(lambda: not is_disconnected(), "QEMU has reconnected")
     qemu.run_command("cont")
     qemu.console.wait_for_rounds()
+
+
+def test_vhost_user_guest_sees_a_resize_during_its_pause(hosts):
+    qemu = hosts.start_example("gateway-1", get_vhost_user_example())
+    qemu.console.wait_for_rounds(1)
+    qemu.run_command("stop")
+    hosts.cluster.run_kobalt("volume", "resize", "vm-1", "--size", "40G")
+    # The gateway delays its report by 200 ms.
+    time.sleep(1)
+    qemu.run_command("cont")
+    wait_until(lambda: qemu.console.list_rounds()[-1] == 40 * GIB // SECTOR_BYTES, "it grows")
 
 
 def test_vhost_user_guest_that_is_not_running_keeps_its_connection_in_a_restart(hosts):

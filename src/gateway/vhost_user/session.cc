@@ -203,8 +203,8 @@ void Session::schedule_size_report() {
 
 void Session::report_size() {
   const std::uint64_t size_bytes = context_.executor.get_volume().get_size_bytes();
-  if (back_end_channel_.is_open() && features_ != 0 &&
-      std::exchange(reported_size_bytes_, size_bytes) != size_bytes) {
+  // QEMU ignores a report while its device is stopped, so only read_config counts as a receipt.
+  if (back_end_channel_.is_open() && !is_idle() && reported_size_bytes_ != size_bytes) {
     const Header header{kConfigChangeRequest, kVersion, 0};
     ::send(back_end_channel_.get_number(), &header, sizeof(header), MSG_DONTWAIT | MSG_NOSIGNAL);
   }
