@@ -11,9 +11,10 @@ import time
 
 import gateway_support
 import pytest
-from dev_cluster import GIB, MIB, SECTOR_BYTES, run_command, wait_until
+from dev_cluster import BLOCK_BYTES, GIB, MIB, SECTOR_BYTES, run_command, wait_until
 from kobalt_bench import guest
 from kobalt_bench.control import BenchmarkError
+from verified_load import connect_nbd, write_range
 
 VOLUME_BYTES = 20 * GIB
 
@@ -197,6 +198,19 @@ def test_vhost_user_guest_is_refused_every_migration(hosts):
     hosts.end_qemu("gateway-1", successor)
     cluster.attach_volume("vm-1", "--gateway", "gateway-1")
     check_sharing_refused("--protocol", "vhost-user")
+
+
+def test_firmware_boots_from_a_vhost_user_disk_with_its_largest_queue(hosts):
+    # mov al, 0x10; out 0xf4, al. QEMU then exits with status 33.
+    boot_block = (b"\xb0\x10\xe6\xf4".ljust(510, b"\0") + b"\x55\xaa").ljust(BLOCK_BYTES, b"\0")
+    handle = connect_nbd(hosts.cluster.attach_volume("vm-1", "--gateway", "gateway-1"))
+    write_range(handle, 0, boot_block)
+    handle.shutdown()
+    hosts.cluster.run_kobalt("volume", "detach", "vm-1", "--gateway", "gateway-1")
+    example = get_vhost_user_example().rstrip() + ",queue-size=256,bootindex=1"
+    options = ("-display", "none", "-no-reboot", "-device", "isa-debug-exit,iobase=0xf4")
+    process = run_command(*hosts.build_command("gateway-1", example), *options, check=False)
+    assert process.returncode == 33, process.stderr
 
 
 def test_paused_vhost_user_guest_continues_after_a_gateway_restart(hosts):

@@ -58,6 +58,9 @@ void QueueService::serve_queue() {
     if (queue_->publish_completions()) {
       interrupt_guest();
     }
+    if (queue_->take_missed_notification()) {
+      schedule_service();
+    }
     runner_->release_completed_writes();
     if (!has_more) {
       break_queue(has_more.error());

@@ -13,13 +13,16 @@ constexpr std::uint64_t kMemoryBytes = 41 * kMiB;
 constexpr std::uint64_t kDataAddress = 8192;
 constexpr char kPendingStatus = '?';
 
-class VhostUserServerTest : public ::testing::Test {
+/// The parameter is whether the driver uses event indexes.
+class VhostUserServerTest : public ::testing::TestWithParam<bool> {
  protected:
   VhostUserServerTest() { reconnect_guest(); }
 
+  static std::uint64_t get_features() { return kVersion1Feature | (GetParam() ? kEventIndexFeature : 0); }
+
   void reconnect_guest() {
     guest.connect_to(server);
-    guest.start_device();
+    guest.start_device(get_features());
   }
 
   /// Each slot has three descriptors, a header and a status.
@@ -64,7 +67,7 @@ class VhostUserServerTest : public ::testing::Test {
   TestFrontEnd guest{*loop, kMemoryBytes};
 };
 
-TEST_F(VhostUserServerTest, WritesTheDataAsItWasWhenTheRequestStarted) {
+TEST_P(VhostUserServerTest, WritesTheDataAsItWasWhenTheRequestStarted) {
   guest.write_memory(kDataAddress, "before");
   submit_request(0, VIRTIO_BLK_T_OUT, 1);
   guest.write_memory(kDataAddress, "during");
@@ -73,7 +76,7 @@ TEST_F(VhostUserServerTest, WritesTheDataAsItWasWhenTheRequestStarted) {
   EXPECT_EQ(volume.contents.substr(kSectorBytes, 6), "before");
 }
 
-TEST_F(VhostUserServerTest, ReadsMoreThanTheVolumesLargestRequest) {
+TEST_P(VhostUserServerTest, ReadsMoreThanTheVolumesLargestRequest) {
   volume.contents.back() = 'z';
   submit_request(0, VIRTIO_BLK_T_IN, 1, {kDataAddress, kVolumeBytes - kSectorBytes});
   complete_requests();
@@ -81,7 +84,7 @@ TEST_F(VhostUserServerTest, ReadsMoreThanTheVolumesLargestRequest) {
   EXPECT_EQ(guest.read_memory(kDataAddress + kVolumeBytes - kSectorBytes - 1, 1), "z");
 }
 
-TEST_F(VhostUserServerTest, FailsInvalidRequestsAndContinues) {
+TEST_P(VhostUserServerTest, FailsInvalidRequestsAndContinues) {
   submit_request(0, VIRTIO_BLK_T_OUT, kVolumeBytes / kSectorBytes);
   submit_request(1, VIRTIO_BLK_T_OUT, std::uint64_t{1} << 55);
   submit_request(2, VIRTIO_BLK_T_OUT, 0, {kMemoryBytes - 1, kSectorBytes});
@@ -95,7 +98,7 @@ TEST_F(VhostUserServerTest, FailsInvalidRequestsAndContinues) {
   EXPECT_EQ(get_status(3), VIRTIO_BLK_S_UNSUPP);
 }
 
-TEST_F(VhostUserServerTest, DescriptorLoopBreaksTheQueueWhichCanStillBeStopped) {
+TEST_P(VhostUserServerTest, DescriptorLoopBreaksTheQueueWhichCanStillBeStopped) {
   guest.write_descriptor(15, {0, 0, Descriptor::kHasNext, 15});
   guest.submit_chain(15);
   submit_request(0, VIRTIO_BLK_T_OUT, 0);
@@ -104,7 +107,7 @@ TEST_F(VhostUserServerTest, DescriptorLoopBreaksTheQueueWhichCanStillBeStopped) 
   EXPECT_TRUE(guest.receive_bytes().ends_with(encode_struct(QueueValue{0, 0})));
 }
 
-TEST_F(VhostUserServerTest, SurvivesTruncationOfTheGuestsMemory) {
+TEST_P(VhostUserServerTest, SurvivesTruncationOfTheGuestsMemory) {
   submit_request(0, VIRTIO_BLK_T_IN, 0);
   guest.resize_memory(0);
   complete_requests();
@@ -112,7 +115,7 @@ TEST_F(VhostUserServerTest, SurvivesTruncationOfTheGuestsMemory) {
   EXPECT_TRUE(guest.receive_bytes().ends_with(encode_struct(std::uint64_t{kMaxQueueCount})));
 }
 
-TEST_F(VhostUserServerTest, RepeatsExactlyTheIncompleteRequestsAfterReconnecting) {
+TEST_P(VhostUserServerTest, RepeatsExactlyTheIncompleteRequestsAfterReconnecting) {
   submit_request(0, VIRTIO_BLK_T_OUT, 0);
   submit_request(1, VIRTIO_BLK_T_OUT, 8);
   volume.complete_newest();
@@ -128,7 +131,7 @@ TEST_F(VhostUserServerTest, RepeatsExactlyTheIncompleteRequestsAfterReconnecting
   EXPECT_EQ(get_used_count(), 2);
 }
 
-TEST_F(VhostUserServerTest, AnotherGatewayFindsTheIncompleteRequestsInTheGuestsMemory) {
+TEST_P(VhostUserServerTest, AnotherGatewayFindsTheIncompleteRequestsInTheGuestsMemory) {
   for (const int slot : {0, 1, 2, 3}) {
     submit_request(slot, VIRTIO_BLK_T_OUT, 8 * slot);
   }
@@ -142,7 +145,7 @@ TEST_F(VhostUserServerTest, AnotherGatewayFindsTheIncompleteRequestsInTheGuestsM
   destination.write_memory(0, guest.read_memory(0, kDataAddress));
   destination.write_memory(kDataAddress, "x");
   destination.connect_to(destination_server);
-  destination.start_device();
+  destination.start_device(get_features());
   destination_volume.complete_all();
   destination.run_loop();
   for (const int slot : {0, 1, 2, 3}) {
@@ -151,7 +154,7 @@ TEST_F(VhostUserServerTest, AnotherGatewayFindsTheIncompleteRequestsInTheGuestsM
   EXPECT_EQ(destination.read_memory(TestFrontEnd::kUsedAddress + 2, 1)[0], 4);
 }
 
-TEST_F(VhostUserServerTest, RepeatedWriteDoesNotRevertALaterOne) {
+TEST_P(VhostUserServerTest, RepeatedWriteDoesNotRevertALaterOne) {
   constexpr std::uint64_t kOffsetBytes = kChunkBytes - kSectorBytes;
   // Each earlier write takes effect only in its first chunk. The heads occur in both orders.
   guest.write_memory(kDataAddress, "earlier");
@@ -174,14 +177,14 @@ TEST_F(VhostUserServerTest, RepeatedWriteDoesNotRevertALaterOne) {
 
   Server next_server{*loop, volume, gate, {"disk", "serial"}, memory};
   guest.connect_to(next_server);
-  guest.start_device();
+  guest.start_device(get_features());
   complete_requests();
   EXPECT_EQ(get_used_count(), 5);
   EXPECT_EQ(volume.contents[kOffsetBytes], 'l');
   EXPECT_EQ(volume.contents[kOffsetBytes + kChunkBytes], 'l');
 }
 
-TEST_F(VhostUserServerTest, QueueStopsWhenItsRunningRequestsHaveCompleted) {
+TEST_P(VhostUserServerTest, QueueStopsWhenItsRunningRequestsHaveCompleted) {
   submit_request(0, VIRTIO_BLK_T_IN, 0, {kDataAddress + kSectorBytes, kBlockBytes});
   guest.send_request(RequestType::kGetQueueBase, encode_struct(QueueValue{}));
   submit_request(1, VIRTIO_BLK_T_IN, 0);
@@ -191,6 +194,36 @@ TEST_F(VhostUserServerTest, QueueStopsWhenItsRunningRequestsHaveCompleted) {
   EXPECT_TRUE(guest.receive_bytes().ends_with(encode_struct(QueueValue{0, 1})));
   EXPECT_EQ(get_status(1), kPendingStatus);
 }
+
+TEST_P(VhostUserServerTest, WritesTheEventIndexOnlyIfTheDriverHasOne) {
+  constexpr std::uint64_t kAddress = TestFrontEnd::kUsedAddress + 4 + 8 * TestFrontEnd::kQueueSize;
+  submit_request(1, VIRTIO_BLK_T_OUT, 0);
+  reconnect_guest();
+  complete_requests();
+  EXPECT_EQ(guest.read_memory(kAddress, 1)[0], GetParam() ? 1 : 0);
+  // The flags, the index, and the entry's head and length.
+  EXPECT_EQ(guest.read_memory(TestFrontEnd::kUsedAddress, 12),
+            encode_struct(std::array<std::uint16_t, 6>{0, 1, 3, 0, 1, 0}));
+}
+
+TEST_P(VhostUserServerTest, RepeatsTheRequestWhoseCompletionACrashInterrupted) {
+  submit_request(0, VIRTIO_BLK_T_OUT, 0);
+  submit_request(1, VIRTIO_BLK_T_OUT, 8);
+  volume.complete_newest();
+  guest.run_loop();
+  complete_requests();
+  // Undoes the last store of the completion of slot 0.
+  guest.write_memory(TestFrontEnd::kUsedAddress,
+                     encode_struct(std::array<std::uint16_t, 2>{GetParam() ? std::uint16_t{0} : std::uint16_t{1}, 1}));
+  guest.write_memory(kDataAddress, "x");
+  reconnect_guest();
+  complete_requests();
+  EXPECT_EQ(get_used_count(), 2);
+  EXPECT_EQ(volume.contents[0], 'x');
+  EXPECT_EQ(volume.contents[kBlockBytes], '\0');
+}
+
+INSTANTIATE_TEST_SUITE_P(EventIndex, VhostUserServerTest, ::testing::Bool());
 
 }  // namespace
 }  // namespace kobalt::vhost_user

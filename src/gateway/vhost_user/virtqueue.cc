@@ -20,6 +20,9 @@ constexpr std::size_t kLengthLowField = 2;
 constexpr std::size_t kLengthHighField = 3;
 
 constexpr std::uint16_t kNoInterruptFlag = 1;
+constexpr std::uint16_t kNoNotificationFlag = 1;
+/// In the high field of an unpublished entry's head, if the ring has no event index.
+constexpr std::uint16_t kPendingMark = 0xFFFF;
 /// In the high field of an unpublished entry's length: the low field names one more pending head.
 constexpr std::uint16_t kMovingHeadMark = 0xFFFF;
 /// In an unpublished entry's head: the request has not started.
@@ -30,10 +33,10 @@ static_assert(kMaxQueueSize <= kUnstartedFlag);
 std::uint16_t load_field(std::uint16_t& field) { return std::atomic_ref(field).load(); }
 
 std::uint16_t* find_ring(const GuestMemory& memory, std::uint64_t address,
-                         std::size_t entry_field_count) {
+                         std::size_t entry_field_count, std::size_t alignment_bytes) {
   std::byte* const ring = memory.find_front_end_range(
       address, (kFirstEntryField + entry_field_count + 1) * sizeof(std::uint16_t));
-  const bool is_aligned = reinterpret_cast<std::uintptr_t>(ring) % alignof(std::uint16_t) == 0;
+  const bool is_aligned = reinterpret_cast<std::uintptr_t>(ring) % alignment_bytes == 0;
   return is_aligned ? reinterpret_cast<std::uint16_t*>(ring) : nullptr;
 }
 
@@ -55,8 +58,8 @@ bool Virtqueue::map_rings() {
     const QueueAddresses& addresses = settings_.addresses;
     descriptors_ = memory_->find_front_end_range(addresses.descriptor_address,
                                                  settings_.size * sizeof(Descriptor));
-    available_ = find_ring(*memory_, addresses.available_address, settings_.size);
-    used_ = find_ring(*memory_, addresses.used_address, settings_.size * kFieldsPerUsedEntry);
+    available_ = find_ring(*memory_, addresses.available_address, settings_.size, alignof(std::uint16_t));
+    used_ = find_ring(*memory_, addresses.used_address, settings_.size * kFieldsPerUsedEntry, alignof(std::uint32_t));
   }
   return descriptors_ != nullptr && available_ != nullptr && used_ != nullptr;
 }
@@ -66,12 +69,7 @@ Result<void> Virtqueue::recover_requests() {
   pending_heads_.resize(settings_.size);
   ring_indexes_.resize(settings_.size);
   used_index_ = available_index_ = load_field(used_[kIndexField]);
-  const std::uint16_t offered_count = load_field(available_[kIndexField]) - used_index_;
-  std::uint16_t pending_count = load_field(used_[get_event_field()]) - used_index_;
-  // Another kind of device has left the event index behind.
-  if (pending_count > std::min<std::uint32_t>(offered_count, settings_.size)) {
-    pending_count = 0;
-  }
+  const std::uint16_t pending_count = load_pending_count();
   std::vector<std::uint16_t>& heads = repeated_heads_;
   for (std::uint16_t count = 0; count < pending_count; ++count) {
     const std::size_t field_index = get_entry_field(used_index_ + count);
@@ -108,8 +106,27 @@ Result<void> Virtqueue::recover_requests() {
   for (std::uint16_t count = 0; count < pending_count; ++count) {
     store_used_field(get_entry_field(used_index_ + count) + kLengthHighField, 0);
   }
-  store_used_field(get_event_field(), available_index_);
+  if (settings_.has_event_index) {
+    store_used_field(get_event_field(), available_index_);
+  }
+  store_used_field(kFlagsField, 0);
   return {};
+}
+
+std::uint16_t Virtqueue::load_pending_count() const {
+  const auto max_count = std::min<std::uint16_t>(load_field(available_[kIndexField]) - used_index_,
+                                                 settings_.size);
+  if (settings_.has_event_index) {
+    const std::uint16_t count = load_field(used_[get_event_field()]) - used_index_;
+    // Another kind of device may have left the event index behind.
+    return count <= max_count ? count : 0;
+  }
+  for (std::uint16_t count = max_count; count > 0; --count) {
+    if (load_field(used_[get_entry_field(used_index_ + count - 1) + kHeadHighField]) == kPendingMark) {
+      return count;
+    }
+  }
+  return max_count > 0 && load_field(used_[kFlagsField]) == kNoNotificationFlag ? 1 : 0;
 }
 
 Result<bool> Virtqueue::take_request(DescriptorChain& chain) {
@@ -134,9 +151,11 @@ Result<bool> Virtqueue::take_request(DescriptorChain& chain) {
   chain.head_index =
       load_field(available_[kFirstEntryField + (available_index_ & (settings_.size - 1))]);
   return read_chain(chain).map([&] {
-    store_pending_head(available_index_, chain.head_index | kUnstartedFlag);
     store_used_field(get_entry_field(available_index_) + kLengthHighField, 0);
-    store_used_field(get_event_field(), ++available_index_);
+    store_pending_head(available_index_++, chain.head_index | kUnstartedFlag);
+    if (settings_.has_event_index) {
+      store_used_field(get_event_field(), available_index_);
+    }
     return true;
   });
 }
@@ -231,7 +250,7 @@ bool Virtqueue::publish_completions() {
                      static_cast<std::uint16_t>(entry.written_bytes));
     ++used_index_;
   }
-  store_used_field(kIndexField, used_index_);
+  store_used_index(previous_index);
   completions_.clear();
   if (is_first_call || !settings_.has_event_index) {
     return is_first_call || (load_field(available_[kFlagsField]) & kNoInterruptFlag) == 0;
@@ -239,6 +258,27 @@ bool Virtqueue::publish_completions() {
   const std::uint16_t event_index = load_field(available_[kFirstEntryField + settings_.size]);
   return static_cast<std::uint16_t>(event_index - previous_index) <
          static_cast<std::uint16_t>(used_index_ - previous_index);
+}
+
+void Virtqueue::store_used_index(std::uint16_t previous_index) {
+  if (settings_.has_event_index) {
+    store_used_field(kIndexField, used_index_);
+    return;
+  }
+  // The guest must see no mark, so the last one is cleared only while the flag replaces it.
+  for (std::uint16_t index = previous_index; index != used_index_; ++index) {
+    if (static_cast<std::uint16_t>(index + 1) == available_index_) {
+      store_used_field(kIndexField, index);
+      store_used_field(kFlagsField, kNoNotificationFlag);
+    }
+    store_used_field(get_entry_field(index) + kHeadHighField, 0);
+  }
+  // One store sets the index and clears the flag.
+  static_assert(std::endian::native == std::endian::little);
+  std::atomic_ref(reinterpret_cast<std::uint32_t&>(used_[kFlagsField]))
+      .store(std::uint32_t{used_index_} << 16);
+  has_missed_notification_ =
+      used_index_ == available_index_ && load_field(available_[kIndexField]) != available_index_;
 }
 
 void Virtqueue::store_used_field(std::size_t field_index, std::uint16_t value) {
@@ -259,7 +299,7 @@ void Virtqueue::store_pending_head(std::uint16_t ring_index, std::uint16_t head_
   pending_heads_[ring_index & (settings_.size - 1)] = head_index;
   ring_indexes_[head_index % kUnstartedFlag] = ring_index;
   store_used_field(get_entry_field(ring_index), head_index);
-  store_used_field(get_entry_field(ring_index) + kHeadHighField, 0);
+  store_used_field(get_entry_field(ring_index) + kHeadHighField, settings_.has_event_index ? 0 : kPendingMark);
 }
 
 }  // namespace kobalt::vhost_user

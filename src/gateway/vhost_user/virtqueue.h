@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "gateway/vhost_user/guest_memory.h"
@@ -49,6 +50,9 @@ struct QueueSettings {
 /// pending. That record is in the used ring: the unpublished entries name the pending heads, and
 /// the ring's event index marks their end. A head carries a flag until its request starts. Later
 /// releases must read this layout.
+///
+/// A driver without event indexes may have no room for one. Each pending entry then has a mark,
+/// and the last mark is the end. The ring's flag stands in for it while that entry is published.
 class Virtqueue {
  public:
   /// Takes again the requests that were left pending. `memory` outlives the queue.
@@ -63,6 +67,9 @@ class Virtqueue {
   void complete_request(std::uint16_t head_index, std::uint32_t written_bytes);
   /// Returns whether the guest is to be interrupted.
   [[nodiscard]] bool publish_completions();
+  /// Whether publish_completions may have kept the guest from notifying the device of a request.
+  /// Resets that state.
+  [[nodiscard]] bool take_missed_notification() { return std::exchange(has_missed_notification_, false); }
 
   /// Returns the number of requests that were taken, by this process or its predecessor, and whose
   /// completions are not published.
@@ -84,6 +91,9 @@ class Virtqueue {
   /// Returns whether the three pointers are valid.
   bool map_rings();
   Result<void> recover_requests();
+  [[nodiscard]] std::uint16_t load_pending_count() const;
+  /// Makes the completions from `previous_index` on visible to the guest.
+  void store_used_index(std::uint16_t previous_index);
   [[nodiscard]] Result<void> read_chain(DescriptorChain& chain) const;
   [[nodiscard]] std::optional<Descriptor> read_descriptor(const std::optional<GuestRange>& table,
                                                           std::uint16_t index) const;
@@ -106,6 +116,7 @@ class Virtqueue {
   std::uint16_t available_index_ = 0;
   std::uint16_t used_index_ = 0;
   bool has_published_ = false;
+  bool has_missed_notification_ = false;
   /// Trusted copies of the record: the heads by entry, and the ring indexes by head.
   std::vector<std::uint16_t> pending_heads_;
   std::vector<std::uint16_t> ring_indexes_;
