@@ -41,6 +41,7 @@ Callback<T> ReplayQueue::make_completion(OperationIterator operation) {
 }
 
 void ReplayQueue::start_operation(Volume& volume, Operation operation) {
+  operation.sequence = ++last_sequence_;
   if (overlaps_earlier_write(operation, waiting_.end())) {
     hold_operation(std::move(operation));
     return;
@@ -50,6 +51,11 @@ void ReplayQueue::start_operation(Volume& volume, Operation operation) {
   }
   free_.front() = std::move(operation);
   run_operation(volume, free_, free_.begin());
+}
+
+void ReplayQueue::hold_operation(Operation operation) {
+  operation.sequence = ++last_sequence_;
+  waiting_.push_back(std::move(operation));
 }
 
 bool ReplayQueue::start_waiting_operations(Volume& volume, bool may_write) {
@@ -137,10 +143,16 @@ bool ReplayQueue::Operation::blocks_write(const Operation& write) const {
 
 bool ReplayQueue::overlaps_earlier_write(const Operation& operation,
                                          OperationList::const_iterator end) const {
-  const auto blocks = [&](const Operation& other) { return other.blocks_write(operation); };
+  // Later writes pass a discard that has not started, so it must not wait for them in turn.
+  const bool is_new_discard =
+      operation.kind == Kind::kDiscard && !operation.is_repeated && !operation.is_interrupted();
+  const auto blocks = [&](const Operation& other) {
+    return other.blocks_write(operation) && (!is_new_discard || other.sequence < operation.sequence);
+  };
   return operation.is_write() &&
          (std::ranges::any_of(running_, blocks) || std::any_of(waiting_.begin(), end, blocks) ||
-          (operation.kind == Kind::kDiscard && overlaps_started_write(operation.get_range())));
+          (operation.kind == Kind::kDiscard && !is_new_discard &&
+           overlaps_started_write(operation.get_range())));
 }
 
 bool ReplayQueue::overlaps_started_write(ByteRange range) const {

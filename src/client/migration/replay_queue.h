@@ -44,6 +44,8 @@ class ReplayQueue {
     /// The present run of a discard has skipped a piece that it must still write.
     bool needs_repetition = false;
     bool is_repeated = false;
+    /// Orders the operations by their submission.
+    std::uint64_t sequence = 0;
 
     [[nodiscard]] ByteRange get_range() const { return {offset_bytes, size_bytes}; }
     [[nodiscard]] bool is_interrupted() const { return interruption_count > 0; }
@@ -62,7 +64,7 @@ class ReplayQueue {
 
   /// `volume` must run no callback after this object is destroyed.
   void start_operation(Volume& volume, Operation operation);
-  void hold_operation(Operation operation) { waiting_.push_back(std::move(operation)); }
+  void hold_operation(Operation operation);
   /// Starts the waiting operations, except for the writes unless `may_write`. Returns whether a
   /// write waits for its liveness check.
   bool start_waiting_operations(Volume& volume, bool may_write);
@@ -108,6 +110,7 @@ class ReplayQueue {
   OperationList running_;
   /// Recycled list nodes, so that an operation allocates nothing here.
   OperationList free_;
+  std::uint64_t last_sequence_ = 0;
   bool notifies_when_idle_ = false;
 };
 
