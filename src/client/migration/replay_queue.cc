@@ -147,7 +147,8 @@ bool ReplayQueue::overlaps_earlier_write(const Operation& operation,
   const bool is_new_discard =
       operation.kind == Kind::kDiscard && !operation.is_repeated && !operation.is_interrupted();
   const auto blocks = [&](const Operation& other) {
-    return other.blocks_write(operation) && (!is_new_discard || other.sequence < operation.sequence);
+    return other.blocks_write(operation) &&
+           (!is_new_discard || other.sequence < operation.sequence);
   };
   return operation.is_write() &&
          (std::ranges::any_of(running_, blocks) || std::any_of(waiting_.begin(), end, blocks) ||

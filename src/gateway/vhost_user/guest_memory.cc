@@ -102,20 +102,18 @@ bool GuestMemory::visit_parts(std::span<const GuestRange> ranges, std::uint64_t 
 
 bool GuestMemory::read_bytes(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,
                              std::span<std::byte> destination) const {
-  return visit_parts(ranges, offset_bytes, destination.size(),
-                     [&](ByteSpan part) {
-                       copy_bytes(part, destination.data());
-                       destination = destination.subspan(part.size());
-                     });
+  return visit_parts(ranges, offset_bytes, destination.size(), [&](ByteSpan part) {
+    copy_bytes(part, destination.data());
+    destination = destination.subspan(part.size());
+  });
 }
 
 bool GuestMemory::write_bytes(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,
                               ByteSpan source) const {
-  return visit_parts(ranges, offset_bytes, source.size(),
-                     [&](std::span<std::byte> part) {
-                       copy_bytes(source.first(part.size()), part.data());
-                       source = source.subspan(part.size());
-                     });
+  return visit_parts(ranges, offset_bytes, source.size(), [&](std::span<std::byte> part) {
+    copy_bytes(source.first(part.size()), part.data());
+    source = source.subspan(part.size());
+  });
 }
 
 }  // namespace kobalt::vhost_user

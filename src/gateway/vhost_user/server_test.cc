@@ -18,7 +18,9 @@ class VhostUserServerTest : public ::testing::TestWithParam<bool> {
  protected:
   VhostUserServerTest() { reconnect_guest(); }
 
-  static std::uint64_t get_features() { return kVersion1Feature | (GetParam() ? kEventIndexFeature : 0); }
+  static std::uint64_t get_features() {
+    return kVersion1Feature | (GetParam() ? kEventIndexFeature : 0);
+  }
 
   void reconnect_guest() {
     guest.connect_to(server);
@@ -214,7 +216,8 @@ TEST_P(VhostUserServerTest, RepeatsTheRequestWhoseCompletionACrashInterrupted) {
   complete_requests();
   // Undoes the last store of the completion of slot 0.
   guest.write_memory(TestFrontEnd::kUsedAddress,
-                     encode_struct(std::array<std::uint16_t, 2>{GetParam() ? std::uint16_t{0} : std::uint16_t{1}, 1}));
+                     encode_struct(std::array<std::uint16_t, 2>{
+                         GetParam() ? std::uint16_t{0} : std::uint16_t{1}, 1}));
   guest.write_memory(kDataAddress, "x");
   reconnect_guest();
   complete_requests();

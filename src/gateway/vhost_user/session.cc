@@ -10,9 +10,8 @@ namespace {
 
 /// Without a log of changed pages, QEMU refuses to migrate. It would drop the log unread whenever
 /// the gateway restarts, and the guest would arrive with outdated pages.
-constexpr std::uint64_t kProtocolFeatures = kMultipleQueuesFeature |
-                                            kReplyAckFeature | kBackEndChannelFeature |
-                                            kConfigFeature;
+constexpr std::uint64_t kProtocolFeatures =
+    kMultipleQueuesFeature | kReplyAckFeature | kBackEndChannelFeature | kConfigFeature;
 constexpr std::size_t kMaxConfigBytes = 256;
 /// Some releases of QEMU handle the report while they wait for another reply, and then confuse the
 /// replies. So it is sent once the front end has been silent for this long.
@@ -229,8 +228,7 @@ void Session::schedule_queues() {
 }
 
 std::uint64_t Session::get_offered_features() const {
-  return get_device_features(context_.executor.get_volume()) |
-         kProtocolFeaturesFeature;
+  return get_device_features(context_.executor.get_volume()) | kProtocolFeaturesFeature;
 }
 
 Result<QueueService*> Session::find_queue(std::uint32_t queue_index) {

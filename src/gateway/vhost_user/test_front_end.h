@@ -44,9 +44,8 @@ class TestFrontEnd {
                  encode_struct(std::uint64_t{1}) + encode_struct(region),
                  {get_memory_descriptor()});
     send_request(RequestType::kSetQueueSize, encode_struct(QueueValue{0, kQueueSize}));
-    send_request(
-        RequestType::kSetQueueAddresses,
-        encode_struct(QueueAddresses{0, 0, 0, kUsedAddress, kAvailableAddress}));
+    send_request(RequestType::kSetQueueAddresses,
+                 encode_struct(QueueAddresses{0, 0, 0, kUsedAddress, kAvailableAddress}));
     send_request(RequestType::kSetQueueKick, encode_struct(std::uint64_t{0}),
                  {get_kick_descriptor()});
   }

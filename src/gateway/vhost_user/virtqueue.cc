@@ -58,8 +58,10 @@ bool Virtqueue::map_rings() {
     const QueueAddresses& addresses = settings_.addresses;
     descriptors_ = memory_->find_front_end_range(addresses.descriptor_address,
                                                  settings_.size * sizeof(Descriptor));
-    available_ = find_ring(*memory_, addresses.available_address, settings_.size, alignof(std::uint16_t));
-    used_ = find_ring(*memory_, addresses.used_address, settings_.size * kFieldsPerUsedEntry, alignof(std::uint32_t));
+    available_ =
+        find_ring(*memory_, addresses.available_address, settings_.size, alignof(std::uint16_t));
+    used_ = find_ring(*memory_, addresses.used_address, settings_.size * kFieldsPerUsedEntry,
+                      alignof(std::uint32_t));
   }
   return descriptors_ != nullptr && available_ != nullptr && used_ != nullptr;
 }
@@ -114,15 +116,16 @@ Result<void> Virtqueue::recover_requests() {
 }
 
 std::uint16_t Virtqueue::load_pending_count() const {
-  const auto max_count = std::min<std::uint16_t>(load_field(available_[kIndexField]) - used_index_,
-                                                 settings_.size);
+  const auto max_count =
+      std::min<std::uint16_t>(load_field(available_[kIndexField]) - used_index_, settings_.size);
   if (settings_.has_event_index) {
     const std::uint16_t count = load_field(used_[get_event_field()]) - used_index_;
     // Another kind of device may have left the event index behind.
     return count <= max_count ? count : 0;
   }
   for (std::uint16_t count = max_count; count > 0; --count) {
-    if (load_field(used_[get_entry_field(used_index_ + count - 1) + kHeadHighField]) == kPendingMark) {
+    if (load_field(used_[get_entry_field(used_index_ + count - 1) + kHeadHighField]) ==
+        kPendingMark) {
       return count;
     }
   }
@@ -299,7 +302,8 @@ void Virtqueue::store_pending_head(std::uint16_t ring_index, std::uint16_t head_
   pending_heads_[ring_index & (settings_.size - 1)] = head_index;
   ring_indexes_[head_index % kUnstartedFlag] = ring_index;
   store_used_field(get_entry_field(ring_index), head_index);
-  store_used_field(get_entry_field(ring_index) + kHeadHighField, settings_.has_event_index ? 0 : kPendingMark);
+  store_used_field(get_entry_field(ring_index) + kHeadHighField,
+                   settings_.has_event_index ? 0 : kPendingMark);
 }
 
 }  // namespace kobalt::vhost_user

@@ -69,7 +69,9 @@ class Virtqueue {
   [[nodiscard]] bool publish_completions();
   /// Whether publish_completions may have kept the guest from notifying the device of a request.
   /// Resets that state.
-  [[nodiscard]] bool take_missed_notification() { return std::exchange(has_missed_notification_, false); }
+  [[nodiscard]] bool take_missed_notification() {
+    return std::exchange(has_missed_notification_, false);
+  }
 
   /// Returns the number of requests that were taken, by this process or its predecessor, and whose
   /// completions are not published.

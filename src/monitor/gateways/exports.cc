@@ -94,7 +94,8 @@ Result<proto::OpenExportReply> grant_access(ChangeDraft& draft, proto::VolumeRec
     record->set_phase(proto::PHASE_OPEN);
     record->clear_clients();
     const Result<void> applied = apply_export_settings(*record, request.settings()).and_then([&] {
-      return volume.standby().empty() ? Result<void>() : check_migration_protocol(record->protocol());
+      return volume.standby().empty() ? Result<void>()
+                                      : check_migration_protocol(record->protocol());
     });
     if (!applied) {
       return forward_error(applied);
