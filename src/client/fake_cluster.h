@@ -296,9 +296,15 @@ class FakeMonitor {
       responder.send_reply(proto::Empty());
     });
     rpc_.register_method(kRenewLeases, [this](const auto& request, Responder responder) {
+      if (std::ranges::count(request.attachments(), volume_id_in_doubt,
+                             &proto::Attachment::volume_id) > 0) {
+        responder.send_error({ErrorCode::kConflict, "a change waits for the commit quorum"});
+        return;
+      }
       proto::RenewLeasesReply reply;
       reply.set_lease_nanoseconds(kLeaseDuration.count());
       for (const proto::Attachment& attachment : request.attachments()) {
+        renewed_volume_ids.insert(attachment.volume_id());
         if (attachment.generation() < volume.generation()) {
           *reply.add_fenced() = attachment;
         } else if (attachment.settings_revision() != volume.settings_revision()) {
@@ -319,6 +325,9 @@ class FakeMonitor {
   proto::VolumeInfo volume;
   bool is_clean = true;
   bool has_unfenced_server = false;
+  /// A renewal that includes this volume is refused.
+  VolumeId volume_id_in_doubt = 0;
+  absl::btree_set<VolumeId> renewed_volume_ids;
 
  private:
   RpcServer rpc_;

@@ -1,6 +1,7 @@
 #include "client/attachment/lease_renewer.h"
 
 #include <algorithm>
+#include <array>
 
 #include "protocol/messages/monitor_methods.h"
 
@@ -22,14 +23,15 @@ LeaseRenewer::LeaseRenewer(EventLoop& loop, MonitorChannel& monitors, ClientMete
 
 void LeaseRenewer::add_holder(AttachmentKey key, LeaseHolder& holder) {
   attachments_.insert_or_assign(key, &holder);
-  if (!is_in_flight_ && !timer_.is_pending()) {
+  if (in_flight_count_ == 0 && !timer_.is_pending()) {
     schedule_renewal(kMinRenewalInterval);
   }
 }
 
 void LeaseRenewer::renew_early() {
-  is_early_renewal_due_ = is_in_flight_;
-  if (!is_in_flight_) {
+  if (in_flight_count_ > 0) {
+    next_delay_ = kMinRenewalInterval;
+  } else {
     timer_.start(Duration::zero(), [this] { send_renewal(); });
   }
 }
@@ -47,25 +49,50 @@ void LeaseRenewer::send_renewal() {
     *request.add_attachments() = attachment->build_renewal();
   }
   *request.mutable_samples() = meter_.take_samples();
-  is_in_flight_ = true;
+  next_delay_ = Duration::max();
+  send_request(request);
+}
+
+void LeaseRenewer::send_request(const proto::RenewLeasesRequest& request) {
+  ++in_flight_count_;
   monitors_.call_method(
       kRenewLeases, request, kRenewalTimeout,
       [this, request, send_time = loop_.get_time()](const Result<proto::RenewLeasesReply>& reply) {
-        is_in_flight_ = false;
         if (reply) {
           handle_renewal(request, send_time, *reply);
+        } else if (reply.error().code == ErrorCode::kConflict && request.attachments_size() > 1) {
+          split_request(request);
         } else {
-          schedule_renewal(kRetryInterval);
+          next_delay_ = std::min(next_delay_, kRetryInterval);
+        }
+        if (--in_flight_count_ == 0) {
+          schedule_renewal(next_delay_);
         }
       });
+}
+
+void LeaseRenewer::split_request(const proto::RenewLeasesRequest& request) {
+  std::array<proto::RenewLeasesRequest, 2> halves;
+  for (int index = 0; index < request.attachments_size(); ++index) {
+    *halves[index % halves.size()].add_attachments() = request.attachments(index);
+  }
+  // The monitors replace a volume's samples with each renewal, and have counted the other samples.
+  for (const proto::VolumeSamples& samples : request.samples().volumes()) {
+    const auto position = std::ranges::lower_bound(request.attachments(), samples.volume_id(), {},
+                                                   &proto::Attachment::volume_id);
+    *halves[(position - request.attachments().begin()) % halves.size()]
+         .mutable_samples()
+         ->add_volumes() = samples;
+  }
+  for (const proto::RenewLeasesRequest& half : halves) {
+    send_request(half);
+  }
 }
 
 void LeaseRenewer::handle_renewal(const proto::RenewLeasesRequest& request, TimePoint send_time,
                                   const proto::RenewLeasesReply& reply) {
   const Duration lease_duration(reply.lease_nanoseconds());
-  schedule_renewal(std::exchange(is_early_renewal_due_, false)
-                       ? kMinRenewalInterval
-                       : lease_duration / kRenewalsPerLease);
+  next_delay_ = std::min(next_delay_, lease_duration / kRenewalsPerLease);
   for (const proto::Attachment& fenced : reply.fenced()) {
     if (LeaseHolder* attachment = find_attachment(fenced)) {
       attachment->fence_attachment();
@@ -82,7 +109,7 @@ void LeaseRenewer::handle_renewal(const proto::RenewLeasesRequest& request, Time
     if (LeaseHolder* attachment = find_attachment(volume)) {
       attachment->apply_settings(volume);
       // The writes that a new snapshot waits for are usually acknowledged by then.
-      schedule_renewal(kMinRenewalInterval);
+      next_delay_ = kMinRenewalInterval;
     }
   }
 }

@@ -43,6 +43,9 @@ class LeaseRenewer {
  private:
   void schedule_renewal(Duration delay);
   void send_renewal();
+  void send_request(const proto::RenewLeasesRequest& request);
+  /// Repeats a refused request as two halves, because one volume may have caused the refusal.
+  void split_request(const proto::RenewLeasesRequest& request);
   void handle_renewal(const proto::RenewLeasesRequest& request, TimePoint send_time,
                       const proto::RenewLeasesReply& reply);
   /// Returns null if the attachment was removed.
@@ -53,8 +56,9 @@ class LeaseRenewer {
   MonitorChannel& monitors_;
   ClientMeter& meter_;
   absl::btree_map<AttachmentKey, LeaseHolder*> attachments_;
-  bool is_in_flight_ = false;
-  bool is_early_renewal_due_ = false;
+  std::size_t in_flight_count_ = 0;
+  /// The shortest delay that a reply of the current renewal has asked for.
+  Duration next_delay_{};
   Timer timer_;
 };
 
