@@ -6,12 +6,27 @@
 #include "base/units.h"
 
 namespace kobalt {
+namespace {
+
+constexpr Duration kStallTimeout = std::chrono::seconds(10);
+constexpr double kMaxOverrunFactor = 2;
+/// Keeps a deadline within the range of Duration.
+constexpr double kMaxEstimateSeconds = 1e9;
+
+}  // namespace
 
 void ProgressEstimator::record_sample(const Sample& sample) {
   if (sample.busy_count == 0) {
     *this = {};
     start_time_ = sample.time;
     return;
+  }
+  const bool has_count_changed = sample.busy_count != progress_.remaining_partitions();
+  if (has_count_changed) {
+    estimate_deadline_.reset();
+  }
+  if (has_count_changed || sample.copied_bytes > 0) {
+    activity_time_ = sample.time;
   }
   const std::uint32_t added_count =
       sample.busy_count - std::min(sample.busy_count, progress_.remaining_partitions());
@@ -38,8 +53,17 @@ void ProgressEstimator::record_sample(const Sample& sample) {
   } else if (done_count > 0 && initial_copied_bytes_ == 0) {
     remaining_ratio = static_cast<double>(sample.busy_count) / done_count;
   }
-  progress_.set_remaining_seconds(
-      std::llround(std::ceil(remaining_ratio * convert_to_seconds(sample.time - start_time_))));
+  const double remaining_seconds =
+      std::min(std::ceil(remaining_ratio * convert_to_seconds(sample.time - start_time_)),
+               kMaxEstimateSeconds);
+  if (!estimate_deadline_ && remaining_seconds > 0) {
+    estimate_deadline_ = sample.time + kStallTimeout +
+                         std::chrono::seconds(std::llround(kMaxOverrunFactor * remaining_seconds));
+  }
+  // A merge that fails and is repeated copies data without ever finishing.
+  const bool is_stalled = sample.time - activity_time_ > kStallTimeout ||
+                          sample.time > estimate_deadline_.value_or(sample.time);
+  progress_.set_remaining_seconds(is_stalled ? 0 : std::llround(remaining_seconds));
 }
 
 std::optional<proto::RebuildProgress> ProgressEstimator::get_progress() const {

@@ -10,7 +10,8 @@ namespace kobalt {
 
 /// Estimates the progress of rebuilds and moves by bytes. The monitors know only the mean size of a
 /// partition, and more work can arrive, so each copied byte completes its share of what is expected
-/// to remain. The result never decreases until all work has ended.
+/// to remain. The result never decreases until all work has ended. There is no
+/// estimate of the time while the work makes no progress.
 class ProgressEstimator {
  public:
   struct Sample {
@@ -39,6 +40,10 @@ class ProgressEstimator {
   Duration start_time_{};
   /// Copied before `start_time_`.
   std::uint64_t initial_copied_bytes_ = 0;
+  /// When data was last copied, or the number of busy partitions last changed.
+  Duration activity_time_{};
+  /// The first estimate since that number last changed is refuted if it has not changed by then.
+  std::optional<Duration> estimate_deadline_;
 };
 
 }  // namespace kobalt

@@ -35,5 +35,20 @@ TEST(ProgressEstimatorTest, KeepsItsFractionWhenWorkIsAddedAndRestartsAfterTheEn
   EXPECT_EQ(estimator.get_progress()->done_fraction(), 0);
 }
 
+TEST(ProgressEstimatorTest, HasNoEstimateWhileNoPartitionFinishes) {
+  for (const std::uint64_t repeated_bytes : {std::uint64_t{0}, std::uint64_t{kMiB}}) {
+    ProgressEstimator estimator;
+    estimator.record_sample({1s, 1000, kMiB, 0});
+    estimator.record_sample({2s, 2, kMiB, 998 * kMiB});
+    EXPECT_EQ(estimator.get_progress()->remaining_seconds(), 1);
+    for (Duration time = 3s; time <= 15s; time += 1s) {
+      estimator.record_sample({time, 2, kMiB, repeated_bytes});
+    }
+    EXPECT_EQ(estimator.get_progress()->remaining_seconds(), 0);
+    estimator.record_sample({16s, 1, kMiB, kMiB});
+    EXPECT_EQ(estimator.get_progress()->remaining_seconds(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace kobalt
