@@ -1,9 +1,13 @@
 #include "monitor/servers/plan_cache.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
 #include <memory>
 #include <utility>
+
+#include "base/map_lookup.h"
 
 namespace kobalt {
 
@@ -14,6 +18,24 @@ constexpr double kMinPlannedFillFraction = 0.8;
 constexpr double kOverfullFraction = 0.87;
 constexpr double kMarginStandardDeviations = 3;
 
+/// Returns the number of replicas of each server that has reached its limit.
+absl::btree_map<ServerId, std::uint32_t> find_limited_servers(
+    const Assignment& assignment, const absl::btree_map<ServerId, std::uint32_t>& limits) {
+  absl::flat_hash_map<ServerId, std::uint32_t> counts;
+  for (const ServerSet& servers : assignment) {
+    for (const ServerId server_id : servers) {
+      ++counts[server_id];
+    }
+  }
+  absl::btree_map<ServerId, std::uint32_t> limited_servers;
+  for (const auto& [server_id, limit] : limits) {
+    if (counts[server_id] >= limit) {
+      limited_servers[server_id] = counts[server_id];
+    }
+  }
+  return limited_servers;
+}
+
 }  // namespace
 
 double compute_planned_room(const SpaceUsage& space) {
@@ -23,7 +45,8 @@ double compute_planned_room(const SpaceUsage& space) {
   // Chunks are hashed, so the number in the planned partitions has a Poisson distribution.
   const double room_bytes = get_room(kNearlyFullFraction);
   const double margin_bytes = kMarginStandardDeviations * std::sqrt(room_bytes * kChunkBytes);
-  return std::max(room_bytes - margin_bytes, get_room(kMinPlannedFillFraction));
+  // The margin is filled in steps, each planned from the usage that the previous one has left.
+  return std::max({room_bytes - margin_bytes, get_room(kMinPlannedFillFraction), room_bytes / 2});
 }
 
 bool have_different_servers(const ServerSet& left, const ServerSet& right) {
@@ -38,7 +61,7 @@ const Assignment* PlanCache::get_assignment() {
     return nullptr;
   }
   Inputs inputs = collect_inputs();
-  if (inputs_ == inputs) {
+  if (inputs_ == inputs && !has_limit_risen()) {
     return &assignment_;
   }
   start_planner(std::move(inputs));
@@ -131,6 +154,25 @@ absl::btree_map<ServerId, std::uint32_t> PlanCache::compute_replica_limits() con
   return limits;
 }
 
+bool PlanCache::has_limit_risen() const {
+  // An outdated report omits the new replicas, which would count as complete and empty.
+  const auto has_outdated_report = [this](const auto& server) {
+    return tracker_.is_up(server.first) &&
+           tracker_.get_view(server.first).report_epoch < state_.get_map().epoch;
+  };
+  if (limited_servers_.empty() ||
+      std::ranges::any_of(state_.get_map().servers, has_outdated_report)) {
+    return false;
+  }
+  return std::ranges::any_of(compute_replica_limits(), [this](const auto& entry) {
+    const auto& [server_id, limit] = entry;
+    const std::uint32_t* planned_count = find_value(limited_servers_, server_id);
+    return planned_count != nullptr && limit > *planned_count &&
+           state_.get_partition_count(server_id) == *planned_count &&
+           tracker_.get_view(server_id).copy_states.empty();
+  });
+}
+
 void PlanCache::start_planner(Inputs inputs) {
   auto assignment = std::make_shared<Assignment>();
   assignment->reserve(state_.get_map().rows.size());
@@ -139,12 +181,14 @@ void PlanCache::start_planner(Inputs inputs) {
   }
   is_planning_ = true;
   inputs_ = inputs;
+  const PlanConstraints constraints = build_constraints(*inputs_);
   loop_.run_in_background(
-      [constraints = build_constraints(*inputs_), servers = std::move(inputs.servers), assignment] {
+      [constraints, servers = std::move(inputs.servers), assignment] {
         *assignment = plan_assignment(servers, *assignment, constraints).assignment;
       },
-      lifetime_.guard([this, assignment] {
+      lifetime_.guard([this, assignment, limits = constraints.replica_limits] {
         assignment_ = std::move(*assignment);
+        limited_servers_ = find_limited_servers(assignment_, limits);
         is_planning_ = false;
       }));
 }

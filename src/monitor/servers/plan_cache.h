@@ -10,7 +10,7 @@
 namespace kobalt {
 
 /// Returns the bytes that a plan may add to a server: up to kNearlyFullFraction, less a margin for
-/// the differing sizes of partitions.
+/// the differing sizes of partitions. The margin is at most half of the room.
 double compute_planned_room(const SpaceUsage& space);
 
 /// The servers that each partition should end up on, indexed by partition id.
@@ -51,6 +51,8 @@ class PlanCache {
   [[nodiscard]] bool is_overfull(ServerId server_id) const;
   [[nodiscard]] PlanConstraints build_constraints(const Inputs& inputs) const;
   [[nodiscard]] absl::btree_map<ServerId, std::uint32_t> compute_replica_limits() const;
+  /// Returns whether one of `limited_servers_` has received its replicas and has room for more.
+  [[nodiscard]] bool has_limit_risen() const;
   void start_planner(Inputs inputs);
 
   EventLoop& loop_;
@@ -60,6 +62,8 @@ class PlanCache {
   /// The inputs of `assignment_`, or of the running planner.
   std::optional<Inputs> inputs_;
   Assignment assignment_;
+  /// The servers that `assignment_` fills to their limits, with their numbers of replicas.
+  absl::btree_map<ServerId, std::uint32_t> limited_servers_;
   bool is_planning_ = false;
   Lifetime lifetime_;
 };

@@ -17,5 +17,13 @@ TEST(PlanCacheTest, MarginBelow85PercentShrinksWithTheServersSize) {
   EXPECT_EQ(compute_planned_room({100 * kGiB, 86 * kGiB}), 0);
 }
 
+TEST(PlanCacheTest, RepeatedPlansReach85Percent) {
+  SpaceUsage space{512 * kMiB, 256 * kMiB};
+  for (int plan_count = 0; plan_count < 8; ++plan_count) {
+    space.used_bytes += static_cast<std::uint64_t>(compute_planned_room(space));
+  }
+  EXPECT_NEAR(static_cast<double>(space.used_bytes) / space.capacity_bytes, 0.85, 1e-3);
+}
+
 }  // namespace
 }  // namespace kobalt
