@@ -17,15 +17,19 @@ Found in release 0.1.0 by an independent test of bad input, run by a model.
 missed two attaches of a volume refuses its I/O until a monitor or a peer tells it. Each server registers again when the
 upgrade is finalized. A disk's positions stop growing, for clients, at 2^40.
 
+The bound on generations also holds before the upgrade is finalized
+(`test_future_generation_is_refused_before_the_upgrade_is_finalized`). Monitors of 0.1.0 do not push plain attaches, so a volume
+that is attached twice between two heartbeats waits for the next one: up to 0.21 s in 40 attaches by a gateway of 0.1.0.
+
 ## Still open
 
 - Until the upgrade is finalized, positions have no tag, because a server that went back to 0.1.0 would take a tagged one
   for a lost write. A false position then fails a disk, unless that incarnation stopped cleanly. Ignoring the reports
   would let a disk that did lose writes vote. The expected failure is
   `test_false_position_is_ignored_before_the_upgrade_is_finalized`.
-- Until then a generation may exceed the last issued one by 8, because monitors of 0.1.0 do not push plain attaches. Such a
-  write fences the volume's next eight attachments at most, and no longer all of them
-  (`test_future_generation_is_refused_before_the_upgrade_is_finalized`).
+- Tried and dropped: such a position made the disk merge from every other member, and left it a source for them. If the report
+  is true for both holders of a write, they would then merge from each other and serve older data, where they now stall.
+  That follows from the code and was not run. It is a worse harm than the bug, whose attacker can already overwrite any volume.
 - A snapshot that a monitor of 0.1.0 created may be unprotected until its volume's next attach or snapshot.
 - By the code, a holder can seal a replica that has missed writes, which then outranks the others, in snapshots too.
   That was not reproduced. Preventing it needs the servers to verify a seal's quorum.

@@ -59,7 +59,8 @@ def test_future_generation_is_refused_before_the_upgrade_is_finalized(start_prev
         "epoch": cluster.get_status()["epoch"],
     }
     server = cluster.list_servers()["server-1"]
-    assert send_write(cluster, server, generation=2**32 - 1, **fields) == PERMISSION_DENIED
+    for generation in (cluster.query_json("volume", "info", "disk")["generation"] + 2, 2**32 - 1):
+        assert send_write(cluster, server, generation=generation, **fields) == PERMISSION_DENIED
     write_range(handle, 0, NEW_BLOCK)
 
 

@@ -9,9 +9,6 @@
 namespace kobalt {
 namespace {
 
-/// Monitors of release 0.1.0 report a plain attach only in the reply to the next heartbeat.
-constexpr std::uint64_t kMaxUnpushedGenerations = 8;
-
 tl::unexpected<Error> deny_request(const ReplicaContext& context, const Caller& caller,
                                    const ChunkKey& key) {
   if (!is_mutated("grant_skip_fetch_from_peers")) {
@@ -30,10 +27,10 @@ Result<void> authorize_unrestricted(const ReplicaContext& context, const Caller&
                                     const ChunkKey& key, Generation generation) {
   const ClusterView& view = context.view;
   // The caller could obtain the next generation by attaching, so its I/O need not wait for the
-  // monitors' push.
-  const std::uint64_t max_lead = view.is_finalized() ? 1 : kMaxUnpushedGenerations;
-  const bool is_obtainable = generation <= view.get_issued_generation(key.volume_id) + max_lead ||
-                             view.is_deleted(key.volume_id);
+  // monitors' push, or for the next heartbeat if they run release 0.1.0.
+  const bool is_obtainable =
+      generation <= std::uint64_t{view.get_issued_generation(key.volume_id)} + 1 ||
+      view.is_deleted(key.volume_id);
   return is_obtainable && !is_archive_volume(key.volume_id) ? Result<void>()
                                                             : deny_request(context, caller, key);
 }
