@@ -12,6 +12,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <future>
+#include <thread>
 #include <utility>
 
 #include "base/check.h"
@@ -92,6 +93,13 @@ Result<void> initialize_daemon(const std::string& program_name, const std::strin
   spdlog::set_level(level);
   ::on_exit(flush_log_at_exit, nullptr);
   return {};
+}
+
+void start_exit_timeout(Duration timeout) {
+  std::thread([timeout] {
+    std::this_thread::sleep_for(timeout);
+    std::_Exit(0);
+  }).detach();
 }
 
 SignalWatcher::SignalWatcher(LinuxEventLoop& loop, Task handler)

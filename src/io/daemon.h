@@ -19,6 +19,9 @@ void raise_descriptor_limit();
 /// debug, info, warn, error or off.
 Result<void> initialize_daemon(const std::string& program_name, const std::string& log_level);
 
+/// Ends the process with status 0, and without cleanup, if it still runs after `timeout`.
+void start_exit_timeout(Duration timeout);
+
 /// Handles SIGTERM, SIGINT and, unless it is ignored, SIGHUP while it exists. A process has at most
 /// one.
 class SignalWatcher {

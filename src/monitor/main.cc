@@ -22,6 +22,9 @@
 namespace kobalt {
 namespace {
 
+/// Lets running API requests finish on the next leader. Without one, they would retry for minutes.
+constexpr Duration kExitTimeout = std::chrono::seconds(5);
+
 /// Reports whether `kobalt monitor remove` has removed this monitor, which must then not lead.
 bool check_removal(const MonitorSet& monitors, const std::string& address) {
   const bool is_removed =
@@ -86,7 +89,10 @@ Result<void> run_monitor(const ClusterConfig& config, const std::string& address
       .and_then([&] { return api.start_serving(api_address, address); })
       .and_then(
           [&] { return endpoint.start_listening(http_address, derive_http_address(address)); })
-      .map([&] { loop.run(); });
+      .map([&] {
+        loop.run();
+        start_exit_timeout(kExitTimeout);
+      });
 }
 
 }  // namespace
