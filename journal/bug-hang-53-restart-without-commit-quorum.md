@@ -1,10 +1,15 @@
-# HANG-53: without a commit quorum, a restarted server does not serve (open)
+# HANG-53: without a commit quorum, a restarted server does not serve (fixed in part)
 
 - **Found by:** An independent test with recorded histories, run by a model.
 - **Symptom:** Two of four servers were dead, and a third restarted. Its partitions stalled, although two of their replicas
-  ran. Release 0.1.0 served them.
+  ran. Release 0.1.0 served them. A disk that returns to a running server waits in the same way.
 - **Cause:** A registration is a new epoch, and so needs a [commit quorum](../docs/control-plane.md#the-commit-quorum).
-- **Why it stays:** A minority of the servers cannot tell a current etcd from a restored one. A registration with a restored
-  one would pass a rolled-back disk, and issue an epoch a second time. No way around that was tried.
-- **Changed:** Status says that the server has started and not registered, beside the missing quorum.
-- **Test:** `test_restarted_server_serves_without_a_commit_quorum`, an expected failure.
+- **Fix, in part:** A commit need only intersect the first commit of any other term, which takes a majority. Half of the voters
+  do that. So a leader whose first commit has taken effect accepts half of them, with one witness, while a server registers.
+- **Cost:** Other changes that wait or arrive in those 5 s take effect with half of the voters too.
+- **Open:** With fewer than half of the voters, or after a change of the leader, the server still waits. Those servers cannot
+  tell a current etcd from a restored one, which would pass a rolled-back disk and issue an epoch a second time. Resuming the old
+  incarnation without an epoch was considered and not built: after a crash, an acknowledgement of a write that the disk has dropped would
+  still count in its client's quorum. Status says that the server has started and not registered, beside the missing quorum.
+- **Tests:** `test_restarted_servers_serve_with_half_of_the_voters` and the simulator's `register_with_half_of_the_voters`.
+  `test_restarted_server_serves_without_a_commit_quorum` has two of five servers, and is an expected failure.

@@ -47,6 +47,7 @@ class Leader {
   GatewayTable& get_gateways() { return gateways_; }
   CommandRelay& get_command_relay() { return command_relay_; }
   GatewayAuthorizer& get_authorizer() { return authorizer_; }
+  CommitQuorum& get_quorum() { return quorum_; }
   TransactionPipeline& get_pipeline() { return pipeline_; }
   RecoveryService& get_recovery() { return recovery_; }
   StatusService& get_status_service() { return status_; }

@@ -43,6 +43,7 @@ void handle_registration_query(Leader& leader, proto::GetRegistrationRequest req
   leader.get_tracker().record_start(request.server_id());
   if (request.has_known_state()) {
     leader.get_tracker().record_registration_attempt(request.server_id());
+    leader.get_quorum().record_registration_attempt(static_cast<ServerId>(request.server_id()));
   } else if (!request.address().empty()) {
     // The sender opens no disk before the reply, so that cannot wait for a commit quorum.
     RequestRouter::submit_request(

@@ -6,7 +6,7 @@ from known_bug import check_symptom_absent, create_written_volume, mark_known_bu
 
 @mark_known_bug("HANG-53")
 def test_restarted_server_serves_without_a_commit_quorum(start_cluster):
-    cluster = start_cluster(servers=4, disks=1, disk_size="128M", partitions=1, rebuild_delay="10m")
+    cluster = start_cluster(servers=5, disks=1, disk_size="128M", partitions=1, rebuild_delay="10m")
     handle = create_written_volume(cluster, CHUNK_BYTES)
     cluster.wait_until_healthy()
     running, restarted, _ = cluster.locate_replicas(0)

@@ -270,6 +270,36 @@ void change_map_without_quorum(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// A restarted server registers with half of the voters. The other half cannot continue from an
+/// etcd that lacks the registration.
+void register_with_half_of_the_voters(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 4));
+  Cluster& cluster = simulation.cluster;
+  cluster.get_operator().create_volume("recent", kChunkBytes);
+  scheduler.run_for(5s);
+  const SimulatedEtcd::Entries backup = cluster.get_etcd().get_entries();
+  const Epoch epoch = cluster.fetch_map().epoch;
+  cluster.get_server(3).lose_power();
+  cluster.get_server(4).lose_power();
+  if (simulation.random.generate_bool(0.5)) {
+    require_condition(!try_creation(simulation, "waiting"), "a command needs a majority");
+  }
+  cluster.get_server(1).lose_power();
+  cluster.get_server(1).start_process();
+  cluster.wait_until("server 1 has registered",
+                     [&] { return cluster.get_server(1).find_context() != nullptr; });
+
+  std::ranges::for_each(cluster.get_servers(), &Node::lose_power);
+  cluster.get_etcd().restore_entries(backup);
+  restart_monitors(simulation);
+  cluster.get_server(3).start_process();
+  cluster.get_server(4).start_process();
+  scheduler.run_for(10s);
+  require_condition(read_etcd_state(simulation).get_map().epoch == epoch,
+                    "the first commit of a term needs a majority");
+  require_recent_volume(simulation);
+}
+
 /// Leases continue without a quorum, except where the waiting change may end them.
 void renew_leases_without_quorum(Scheduler& scheduler) {
   Parameters parameters = generate_catalog_parameters(scheduler, 3);
@@ -329,6 +359,7 @@ std::vector<Scenario> list_catalog_scenarios() {
           {"replace_witnesses_without_quorum", replace_witnesses_without_quorum},
           {"recover_without_swapping_commit", recover_without_swapping_commit},
           {"change_map_without_quorum", change_map_without_quorum},
+          {"register_with_half_of_the_voters", register_with_half_of_the_voters},
           {"renew_leases_without_quorum", renew_leases_without_quorum},
           {"reuse_volume_name", reuse_volume_name}};
 }

@@ -22,6 +22,8 @@ constexpr Duration kReportTimeout = 2 * kPollDuration;
 /// A witness that is late for this many commits in a row is avoided for some time.
 constexpr std::uint32_t kMaxLateCount = 64;
 constexpr Duration kDemotionDuration = 10min;
+/// From a server's rollback check to the commit of its registration.
+constexpr Duration kHalfQuorumDuration = 5s;
 constexpr std::size_t kMaxListedServers = 20;
 
 }  // namespace
@@ -66,6 +68,18 @@ void CommitQuorum::record_consistent_server(ServerId server_id) {
       consistent_server_ids_.insert(server_id).second) {
     check_quorum();
   }
+}
+
+void CommitQuorum::record_registration_attempt(ServerId server_id) {
+  if (is_established_ && !is_reachable() && is_responsive(server_id)) {
+    half_quorum_deadline_ = loop_.get_time() + kHalfQuorumDuration;
+    check_quorum();
+  }
+}
+
+bool CommitQuorum::can_commit_with_half() const {
+  const auto is_available = [this](ServerId server_id) { return is_responsive(server_id); };
+  return is_half_accepted() && has_quorum(is_available, is_available, true);
 }
 
 void CommitQuorum::stop_ordering() {
@@ -145,10 +159,10 @@ void CommitQuorum::send_order(ServerId server_id, Voter& voter) {
 }
 
 void CommitQuorum::check_quorum() {
-  if (!completion_ ||
-      !(has_quorum([this](ServerId server_id) { return has_stored(server_id); },
-                   [this](ServerId server_id) { return has_archived(server_id); }) ||
-        is_mutated("commit_without_quorum"))) {
+  if (!completion_ || !(has_quorum([this](ServerId server_id) { return has_stored(server_id); },
+                                   [this](ServerId server_id) { return has_archived(server_id); },
+                                   is_half_accepted()) ||
+                        is_mutated("commit_without_quorum"))) {
     return;
   }
   count_late_witnesses();
@@ -172,7 +186,8 @@ void CommitQuorum::count_late_witnesses() {
   }
 }
 
-bool CommitQuorum::has_quorum(ServerPredicate has_stored, ServerPredicate has_archived) const {
+bool CommitQuorum::has_quorum(ServerPredicate has_stored, ServerPredicate has_archived,
+                              bool accepts_half) const {
   if (!is_started_ && !state_.is_finalized()) {
     const auto is_consistent = [this](ServerId server_id) {
       return consistent_server_ids_.contains(server_id);
@@ -189,9 +204,10 @@ bool CommitQuorum::has_quorum(ServerPredicate has_stored, ServerPredicate has_ar
   const bool needs_present_sets = !is_established_ || !completion_;
   const bool needs_previous_sets =
       is_established_ ? completion_ != nullptr : !is_mutated("commit_without_previous_sets");
-  return (!needs_present_sets || has_commit_quorum(commits_.sets(), has_stored, has_archived)) &&
+  return (!needs_present_sets ||
+          has_commit_quorum(commits_.sets(), has_stored, has_archived, accepts_half)) &&
          (!needs_previous_sets ||
-          has_commit_quorum(commits_.previous_sets(), has_stored, has_archived));
+          has_commit_quorum(commits_.previous_sets(), has_stored, has_archived, accepts_half));
 }
 
 bool CommitQuorum::has_stored(ServerId server_id) const {

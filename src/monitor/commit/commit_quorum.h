@@ -37,6 +37,11 @@ class CommitQuorum {
   /// majority of the servers has shown that it knows no later state.
   void wait_for_majority(Task completion);
   void record_consistent_server(ServerId server_id);
+  /// Lets half of the voters commit for a few seconds, if `server_id` has an intact disk and the
+  /// term is established. The first commit of any other term needs one server of each half.
+  void record_registration_attempt(ServerId server_id);
+  /// Returns whether half of the voters may commit now, and report.
+  [[nodiscard]] bool can_commit_with_half() const;
   /// Sends no further order, and drops the completion. The state has been found to be stale.
   void stop_ordering();
 
@@ -75,7 +80,9 @@ class CommitQuorum {
   void send_orders();
   void check_quorum();
   void count_late_witnesses();
-  [[nodiscard]] bool has_quorum(ServerPredicate has_stored, ServerPredicate has_archived) const;
+  [[nodiscard]] bool has_quorum(ServerPredicate has_stored, ServerPredicate has_archived,
+                                bool accepts_half = false) const;
+  [[nodiscard]] bool is_half_accepted() const { return loop_.get_time() < half_quorum_deadline_; }
   [[nodiscard]] bool has_stored(ServerId server_id) const;
   [[nodiscard]] bool has_archived(ServerId server_id) const;
   [[nodiscard]] bool is_responsive(ServerId server_id) const;
@@ -94,6 +101,7 @@ class CommitQuorum {
   bool is_started_ = false;
   bool is_established_ = false;
   bool asks_all_voters_ = false;
+  TimePoint half_quorum_deadline_ = TimePoint::min();
   Timer witness_timer_;
   /// Since when this monitor has run without a pause.
   TimePoint listening_time_;

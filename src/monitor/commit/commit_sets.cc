@@ -46,7 +46,7 @@ bool is_witness(const proto::CommitSets& sets, ServerId server_id) {
 }
 
 bool has_commit_quorum(const proto::CommitSets& sets, ServerPredicate has_stored,
-                       ServerPredicate has_archived) {
+                       ServerPredicate has_archived, bool accepts_half) {
   if (sets.voter_ids().empty()) {
     return true;
   }
@@ -54,8 +54,9 @@ bool has_commit_quorum(const proto::CommitSets& sets, ServerPredicate has_stored
   if (witness_count == sets.witness_ids_size() && !sets.needs_majority()) {
     return true;
   }
+  const int min_voter_count = (sets.voter_ids_size() + (accepts_half ? 1 : 2)) / 2;
   return (witness_count > 0 || is_mutated("commit_without_witness")) &&
-         (2 * absl::c_count_if(sets.voter_ids(), has_stored) > sets.voter_ids_size() ||
+         (absl::c_count_if(sets.voter_ids(), has_stored) >= min_voter_count ||
           is_mutated("commit_without_majority"));
 }
 

@@ -20,9 +20,11 @@ bool is_voter(const proto::CommitSets& sets, ServerId server_id);
 bool is_witness(const proto::CommitSets& sets, ServerId server_id);
 
 /// A quorum is all witnesses, or a majority of the voters that includes one witness. A witness
-/// counts as such only with its archive. Sets without voters need no acknowledgement.
+/// counts as such only with its archive. Sets without voters need no acknowledgement. With
+/// `accepts_half`, half of the voters replace the majority: they intersect every quorum, but not
+/// every other half.
 bool has_commit_quorum(const proto::CommitSets& sets, ServerPredicate has_stored,
-                       ServerPredicate has_archived);
+                       ServerPredicate has_archived, bool accepts_half = false);
 
 /// Returns the sets that `state` should have. They keep the witnesses that are responsive, unless
 /// others cover more racks. A server without registered disks cannot vote, so it is no voter;

@@ -42,7 +42,8 @@ Result<void> TransactionPipeline::check_admission(Scope scope) const {
   }
   const bool needs_quorum =
       scope == Scope::kPositions ? pending_.has_value() : scope != Scope::kQuery;
-  if (needs_quorum && !is_marked_stale() && !stores_.quorum.get_outage().empty()) {
+  if (needs_quorum && !is_marked_stale() && !stores_.quorum.get_outage().empty() &&
+      !stores_.quorum.can_commit_with_half()) {
     return make_error(ErrorCode::kUnavailable, "{}", stores_.quorum.get_outage());
   }
   return {};
