@@ -96,9 +96,12 @@ void ChangeLog::write_next_page(PageWrite write) {
   const std::size_t offset_bytes = write.written_page_count * page_bytes;
   const std::uint64_t page_index = head_.end_page() + write.written_page_count++;
   const std::string_view content = std::string_view(write.bytes).substr(offset_bytes, page_bytes);
+  // A recovery can put an unfinalized state into a finalized log. Release 0.1.0 must read it.
+  const bool is_uncompressed = write.is_snapshot && next_schema_ == Release::kPrevious;
   Transaction transaction;
   transaction.puts.push_back(
-      {context_.layout.get_page_key(page_index), encode_page(head_, page_index, content)});
+      {context_.layout.get_page_key(page_index),
+       is_uncompressed ? std::string(content) : encode_page(head_, page_index, content)});
   write.end_hash =
       extend_page_hash(write.end_hash.value_or(end_hash_), transaction.puts.back().value);
   if (offset_bytes + page_bytes < write.bytes.size()) {
@@ -111,6 +114,9 @@ void ChangeLog::write_next_page(PageWrite write) {
     drop_pages_before_checkpoint(transaction);
   } else {
     appended_page_count_ += write.written_page_count;
+  }
+  if (is_uncompressed) {
+    head_.clear_first_compressed_page();
   }
   head_.set_end_page(page_index + 1);
   end_hash_ = *write.end_hash;
