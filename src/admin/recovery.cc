@@ -29,11 +29,12 @@ Result<proto::RecoverClusterReply> recover_cluster(Session& session,
                         "command with --confirm-data-loss",
                         result.error().message);
     }
-    result = poll_condition(session.get_front_end(), "the recovery", options.timeout,
-                            [&](Duration timeout) {
-                              request.set_outage_token(outcome.outage_token());
-                              return try_recovery(timeout);
-                            });
+    result =
+        poll_condition(session.get_front_end(), "the recovery",
+                       std::max(options.timeout, Session::kMonitorTimeout), [&](Duration timeout) {
+                         request.set_outage_token(outcome.outage_token());
+                         return try_recovery(timeout);
+                       });
   }
   // An earlier command may have ended between the recovery and this step.
   if (result) {

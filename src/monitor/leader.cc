@@ -10,7 +10,6 @@
 #include "monitor/catalog/trash.h"
 #include "monitor/servers/reconfiguration.h"
 #include "monitor/servers/registration.h"
-#include "monitor/state/commit_history.h"
 #include "monitor/status/scrub_status.h"
 #include "monitor/status/status_report.h"
 #include "monitor/upgrade/finalization.h"
@@ -237,6 +236,9 @@ void Leader::add_deletable_copies(ServerId server_id, proto::HeartbeatReply& rep
 void Leader::handle_commit_poll(const proto::CommitReport& report, Responder responder) {
   if (recovery_.is_running()) {
     responder.send_result(recovery_.handle_poll(report));
+  } else if (const Result<void> related = check_commit_related(report.known_state());
+             !related && select_intact_disks(state_, report, true).empty()) {
+    responder.send_error(related.error());
   } else if (detect_stale_state(report.server_id(), report.known_state())) {
     responder.send_error({ErrorCode::kConflict, "this monitor holds an outdated state"});
   } else {
@@ -244,15 +246,22 @@ void Leader::handle_commit_poll(const proto::CommitReport& report, Responder res
   }
 }
 
-bool Leader::detect_stale_state(std::uint32_t server_id, proto::KnownState known) {
-  // A server stores a change before this leader has applied it.
-  if (known.archive_sequence() <= quorum_.get_recent_changes().get_last_sequence()) {
-    known.clear_archive_sequence();
+Result<void> Leader::check_commit_related(const proto::KnownState& known) const {
+  if (pipeline_.is_schema_raised() || pipeline_.is_marked_stale() || !known.has_commit() ||
+      known.commit().sequence() > state_.get_sequence() || state_.is_behind(known)) {
+    return {};
   }
+  return make_error(ErrorCode::kConflict,
+                    "the server's disks were used with a finalized state, and the upgrade is not "
+                    "finalized; wipe them if they were formatted while etcd was lost, or run "
+                    "`kobalt cluster finalize-upgrade --force`");
+}
+
+bool Leader::detect_stale_state(std::uint32_t server_id, const proto::KnownState& known) {
   if (pipeline_.is_marked_stale()) {
     return true;
   }
-  if (!state_.is_behind(known) && supersedes_commit(quorum_.get_commits(), known.commit())) {
+  if (!quorum_.is_behind(known)) {
     quorum_.record_consistent_server(static_cast<ServerId>(server_id));
     return false;
   }

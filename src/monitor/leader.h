@@ -72,7 +72,10 @@ class Leader {
 
   /// Returns whether a server holds more than the committed state. Either this leader was deposed,
   /// or etcd lost data; the next commit tells which, and in the second case stops the monitors.
-  bool detect_stale_state(std::uint32_t server_id, proto::KnownState known);
+  bool detect_stale_state(std::uint32_t server_id, const proto::KnownState& known);
+  /// Fails if the state is not finalized, and `known` has a commit that cannot descend from it. A
+  /// blank server stores such a commit in a wiped etcd, and it does not make this state stale.
+  [[nodiscard]] Result<void> check_commit_related(const proto::KnownState& known) const;
 
   void handle_commit_poll(const proto::CommitReport& report, Responder responder);
 

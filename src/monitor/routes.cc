@@ -29,6 +29,10 @@ using Scope = RequestRouter::Scope;
 
 void handle_registration_query(Leader& leader, proto::GetRegistrationRequest request,
                                Responder responder) {
+  if (const Result<void> related = leader.check_commit_related(request.known_state()); !related) {
+    responder.send_error(related.error());
+    return;
+  }
   // The stale mark is committed ahead of the query, which it then fails.
   const bool is_stale = leader.detect_stale_state(request.server_id(), request.known_state());
   // The finalizing commit may need this server's vote, so its refusal cannot wait behind that

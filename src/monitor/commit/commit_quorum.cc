@@ -37,6 +37,14 @@ CommitQuorum::CommitQuorum(EventLoop& loop, const ClusterState& state, RecentCha
       listening_time_(loop.get_time()),
       expiry_time_(loop.get_time()) {}
 
+bool CommitQuorum::is_behind(proto::KnownState known) const {
+  // A server stores a change before this leader has applied it.
+  if (known.archive_sequence() <= recent_changes_.get_last_sequence()) {
+    known.clear_archive_sequence();
+  }
+  return state_.is_behind(known) || !supersedes_commit(commits_, known.commit());
+}
+
 void CommitQuorum::store_commit(const proto::StateChange& change, std::string_view bytes,
                                 Task completion) {
   KOBALT_CHECK(!completion_ && change.is_empty_commit() != is_established_);

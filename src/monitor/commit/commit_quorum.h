@@ -26,6 +26,9 @@ class CommitQuorum {
   [[nodiscard]] const proto::CommitHistory& get_commits() const { return commits_; }
   [[nodiscard]] const RecentChanges& get_recent_changes() const { return recent_changes_; }
 
+  /// Returns whether a server that reports `known` holds a change that this leader's log lacks.
+  [[nodiscard]] bool is_behind(proto::KnownState known) const;
+
   /// Takes the next commit of the log and its encoding, before it is applied to the state.
   /// `completion` runs once it takes effect, possibly within this call.
   void store_commit(const proto::StateChange& change, std::string_view bytes, Task completion);

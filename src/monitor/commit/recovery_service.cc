@@ -14,6 +14,8 @@ namespace {
 
 /// Every server that reaches the leader polls at least twice in this time.
 constexpr Duration kExchangeTimeout = std::chrono::seconds(4);
+/// Every server that reaches the leader repeats its offer within this time.
+constexpr Duration kCollectionDuration = std::chrono::seconds(3);
 
 proto::RecoverClusterReply make_refusal(std::string reason) {
   proto::RecoverClusterReply reply;
@@ -64,7 +66,9 @@ Result<proto::OfferArchiveReply> RecoveryService::handle_offer(proto::OfferArchi
   if (state_.get_stale_reason().empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "the monitors' state is current");
   }
-  return archives_.handle_offer(std::move(request), state_.get_commits());
+  first_offer_time_ = first_offer_time_.value_or(loop_.get_time());
+  const bool is_ahead = quorum_.is_behind(request.known_state());
+  return archives_.handle_offer(std::move(request), quorum_.get_commits(), is_ahead);
 }
 
 void RecoveryService::recover_cluster(const proto::RecoverClusterRequest& request,
@@ -74,7 +78,11 @@ void RecoveryService::recover_cluster(const proto::RecoverClusterRequest& reques
   if (is_running()) {
     reply = make_refusal("a recovery is running");
   } else if (!state_.get_stale_reason().empty()) {
-    reply = archives_.check_request(request, outage_token);
+    // A confirmation gives up only the servers that have had the time to report.
+    const bool is_collected =
+        first_offer_time_ && loop_.get_time() - *first_offer_time_ >= kCollectionDuration;
+    reply = archives_.check_request(is_collected ? request : proto::RecoverClusterRequest(),
+                                    outage_token);
   } else if (!pipeline_.is_established() || pipeline_.is_marked_stale() ||
              state_.get_map().servers.empty()) {
     reply =
@@ -167,6 +175,7 @@ void RecoveryService::finish_attempt() {
       std::exchange(attempt_, std::nullopt)
           ->responder.send_reply(make_refusal("a server has changed or stopped since it reported"));
       archives_ = {};
+      first_offer_time_.reset();
       return;
     }
     restrict_voters(snapshot, attempt_->server_ids);

@@ -49,6 +49,7 @@ class RecoveryService {
   TransactionPipeline& pipeline_;
   Task restart_handler_;
   StateRecovery archives_;
+  std::optional<TimePoint> first_offer_time_;
   std::optional<Attempt> attempt_;
   /// Pending while the servers exchange their ids.
   Timer timer_;

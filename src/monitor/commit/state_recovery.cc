@@ -152,7 +152,8 @@ RecoveryPlan plan_lossy_recovery(const ClusterState& state, std::uint64_t random
 }
 
 proto::OfferArchiveReply StateRecovery::handle_offer(proto::OfferArchiveRequest request,
-                                                     const proto::CommitHistory& stale_commits) {
+                                                     const proto::CommitHistory& stale_commits,
+                                                     bool is_ahead) {
   Offer& offer = offers_[request.server_id()];
   std::string& content = offer.received_content;
   const std::uint64_t sequence = request.known_state().archive_sequence();
@@ -165,12 +166,15 @@ proto::OfferArchiveReply StateRecovery::handle_offer(proto::OfferArchiveRequest 
   request.clear_content();
   offer.request = std::move(request);
   offer.has_lost_commit = !supersedes_commit(stale_commits, offer.request.known_state().commit());
+  has_offer_ahead_ |= is_ahead;
 
   // Blank servers form a new cluster in a wiped etcd, whose sequence may pass that of the real one.
   bool has_lost_archive =
       std::ranges::any_of(offer.request.report().disks(), [&](const proto::CommitDisk& disk) {
         return !supersedes_commit(stale_commits, disk.archive_commit());
       });
+  // Before the upgrade is finalized, there are no commit ids.
+  has_lost_archive |= is_ahead && !offer.request.known_state().has_commit();
   // Within one cluster the sequence decides, because the lost commit may be an unconfirmed one.
   if (archive_ && find_known_offer(static_cast<ServerId>(offer.request.server_id())) != nullptr) {
     has_lost_archive |= archive_rank_.first;
@@ -226,8 +230,10 @@ std::string StateRecovery::describe_uncertainty() const {
     if (offer == nullptr) {
       silent_ids.push_back(server_id);
     } else if (const proto::CommitReport& report = offer->request.report();
-               archive_->is_finalized() &&
-               select_intact_disks(*archive_, report, report.known_state().has_commit()).empty()) {
+               archive_->is_finalized()
+                   ? select_intact_disks(*archive_, report, report.known_state().has_commit())
+                         .empty()
+                   : report.known_state().has_commit() && find_known_offer(server_id) == nullptr) {
       return fmt::format("server {} has lost its disks, which may have held a later copy",
                          server_id);
     }
@@ -247,7 +253,9 @@ std::string StateRecovery::describe_uncertainty() const {
                          server_id, known.epoch(), archive_->get_map().epoch);
     }
   }
-  return {};
+  return has_offer_ahead_ ? ""
+                          : "no server that knows a later state than etcd has reported, so the "
+                            "best copy may be that of a new cluster in the wiped etcd";
 }
 
 RecoveryPlan StateRecovery::plan_recovery(const ClusterState& stale_state, std::uint64_t random) {
@@ -267,7 +275,9 @@ RecoveryPlan StateRecovery::plan_recovery(const ClusterState& stale_state, std::
         std::max(latest.generation_revision(), known.generation_revision()));
     latest.set_archive_sequence(
         std::max({latest.archive_sequence(), known.archive_sequence(), known.commit().sequence()}));
-    has_stored_commit |= known.has_commit();
+    // The commit of a blank server is that of a new cluster in the wiped etcd.
+    has_stored_commit |=
+        known.has_commit() && find_known_offer(static_cast<ServerId>(server_id)) != nullptr;
   }
   ChangeDraft draft(*archive_);
   // A server that has stored the finalizing commit would refuse an unfinalized state for good.

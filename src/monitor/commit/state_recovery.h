@@ -28,9 +28,11 @@ RecoveryPlan plan_lossy_recovery(const ClusterState& state, std::uint64_t random
 /// archive the state with which the cluster continues. Free of I/O.
 class StateRecovery {
  public:
-  /// `stale_commits` is the history of the state in etcd.
+  /// `stale_commits` is the history of the state in etcd. `is_ahead` says that the server holds
+  /// a change that this state lacks.
   proto::OfferArchiveReply handle_offer(proto::OfferArchiveRequest request,
-                                        const proto::CommitHistory& stale_commits = {});
+                                        const proto::CommitHistory& stale_commits = {},
+                                        bool is_ahead = false);
 
   /// Returns the reply to `request`, which has a refusal_reason unless plan_recovery may be
   /// called.
@@ -63,6 +65,9 @@ class StateRecovery {
   void adopt_disks(proto::StateChange& snapshot) const;
 
   absl::btree_map<std::uint32_t, Offer> offers_;
+  /// Until this holds, all offers may come from a cluster that blank servers formed in a wiped
+  /// etcd.
+  bool has_offer_ahead_ = false;
   std::optional<ClusterState> archive_;
   /// Whether the archive ends at a commit that etcd lacks, and its last change. The higher wins.
   std::pair<bool, std::uint64_t> archive_rank_;

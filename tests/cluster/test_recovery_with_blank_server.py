@@ -1,0 +1,100 @@
+"""Recovery from a wiped etcd, in which monitors and blank servers start a finalized cluster."""
+
+import shutil
+
+from dev_cluster import BLOCK_BYTES, MIB, run_command, wait_until
+from test_upgrade import (  # noqa: F401
+    CURRENT,
+    get_upgrade_status,
+    previous,
+    read_log,
+    restart_as,
+    start_previous_cluster,
+)
+from verified_load import NEW_BLOCK, connect_nbd, write_range
+
+
+def try_start_as(program, cluster, *names):
+    arguments = ("dev", "start", "--dir", cluster.directory, "--timeout=2s", *names)
+    run_command(program, *arguments, check=False)
+
+
+def create_detached_volume(cluster):
+    write_range(connect_nbd(cluster.create_and_attach_volume(MIB)), 0, NEW_BLOCK)
+    cluster.run_kobalt("volume", "detach", "disk")
+    cluster.wait_until_healthy()
+
+
+def delete_disks(cluster, name):
+    for path in cluster.get_disk_paths(name):
+        path.unlink()
+
+
+def register_blank_server_in_wiped_etcd(cluster, name):
+    cluster.kill_processes("etcd-1", "monitor-1", *cluster.get_names("server"))
+    shutil.rmtree(cluster.directory / "etcd-1")
+    delete_disks(cluster, name)
+    try_start_as(CURRENT, cluster, "etcd-1", "monitor-1", name)
+    wait_until(lambda: cluster.get_status().get("up_server_count") == 1, f"{name} has registered")
+    # The commit needs the server's archive.
+    cluster.run_kobalt("token", "create", "archived")
+
+
+def test_recovery_does_not_restore_the_cluster_of_a_blank_server(start_cluster):
+    cluster = start_cluster(servers=4, disks=1, disk_size="128M", partitions=16)
+    create_detached_volume(cluster)
+    intact_names = ("server-1", "server-2", "server-3")
+    register_blank_server_in_wiped_etcd(cluster, "server-4")
+    try_start_as(CURRENT, cluster, *intact_names)
+    cluster.wait_for_status_error("cluster recover")
+    cluster.kill_processes("monitor-1", *intact_names)
+    try_start_as(CURRENT, cluster, "monitor-1")
+    wait_until(
+        lambda: "knows a later state" in cluster.run_refused("cluster", "recover", "--timeout=3s"),
+        "the copy of the blank server is refused",
+    )
+
+    try_start_as(CURRENT, cluster, *intact_names)
+    wait_until(
+        lambda: "lost its disks" in cluster.run_refused("cluster", "recover", "--timeout=1s"),
+        "the other servers have reported",
+    )
+    recovery = cluster.query_json("cluster", "recover", "--timeout=1s", "--confirm-data-loss")
+    assert recovery["volume_count"] == 1
+    assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
+
+
+def test_blank_server_does_not_finalize_the_upgrade(start_previous_cluster, previous):  # noqa: F811
+    cluster = start_previous_cluster(servers=4, disks=1)
+    create_detached_volume(cluster)
+    cluster.program = [CURRENT]
+    register_blank_server_in_wiped_etcd(cluster, "server-4")
+    try_start_as(previous, cluster, "server-1", "server-2", "server-3")
+    wait_until(
+        lambda: "lost its disks" in cluster.run_refused("cluster", "recover", "--timeout=3s"),
+        "every server has reported",
+    )
+    cluster.run_kobalt("cluster", "recover", "--timeout=1s", "--confirm-data-loss")
+    wait_until(lambda: not cluster.list_processes()["server-4"]["pid"], "server-4 has exited")
+    try_start_as(CURRENT, cluster, "server-4")
+    wait_until(lambda: "wipe them" in read_log(cluster, "server-4"), "server-4 is refused")
+    assert not get_upgrade_status(cluster)["is_finalized"]
+    assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
+
+    cluster.kill_processes("server-4")
+    delete_disks(cluster, "server-4")
+    try_start_as(CURRENT, cluster, "server-4")
+    cluster.wait_until_healthy()
+
+
+def test_previous_monitor_leads_after_a_recovery(start_previous_cluster, previous):  # noqa: F811
+    cluster = start_previous_cluster(servers=3, disks=1)
+    create_detached_volume(cluster)
+    cluster.program = [CURRENT]
+    cluster.kill_processes("etcd-1", "monitor-1")
+    shutil.rmtree(cluster.directory / "etcd-1")
+    try_start_as(CURRENT, cluster, "etcd-1", "monitor-1")
+    cluster.run_kobalt("cluster", "recover")
+    cluster.create_volume("later", MIB)
+    restart_as(previous, cluster, "monitor-1")
+    assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["disk", "later"]
