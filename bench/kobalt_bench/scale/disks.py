@@ -61,7 +61,7 @@ def measure_memory(cluster: Cluster, chunk_count: int, report: Report) -> None:
     slope, intercept = statistics.linear_regression(counts, sizes)
     mib_per_tb = slope * BYTES_PER_TB / CHUNK_BYTES + BITMAP_BYTES_PER_TB / MIB
     report.add_figure("Memory per chunk", slope * MIB, "B")
-    report.add_figure("Memory per full TB, extrapolated", mib_per_tb, "MiB", maximum=200)
+    report.add_figure("Memory per full TB, extrapolated", mib_per_tb, "MiB", maximum=100)
     report.add_figure("Fixed memory", intercept, "MiB")
     report.series.update(chunk_counts=counts, memory_mib=sizes)
 

@@ -3,8 +3,8 @@
 namespace kobalt::storage {
 namespace {
 
-/// 129 MiB per TB. The allocation bitmap takes another 29.
-constexpr std::uint64_t kDiskBytesPerTableByte = 7400;
+/// 64 MiB per TB. The allocation bitmap takes another 29, and the promised sum is 100.
+constexpr std::uint64_t kDiskBytesPerTableByte = 15'000;
 /// The chunks in use may take this fraction of the index cache in addition.
 constexpr std::uint64_t kCacheBytesPerObjectByte = 32;
 
