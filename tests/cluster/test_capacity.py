@@ -142,6 +142,30 @@ def test_overwrites_succeed_on_a_full_cluster_while_a_snapshot_is_deleted(start_
         deletion.result()
 
 
+@pytest.mark.parametrize("name", ["disk", "clone"])
+def test_discards_of_parts_of_shared_blocks_succeed_on_a_full_cluster(start_cluster, name):
+    cluster = start_cluster(servers=3, disks=1, disk_size=DISK_BYTES, partitions=16)
+    original = random.randbytes(64 * BLOCK_BYTES)
+    handle = connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES))
+    write_range(handle, 0, original)
+    cluster.run_kobalt("snapshot", "create", "disk@base")
+    if name == "clone":
+        cluster.run_kobalt("volume", "clone", "disk@base", name)
+        handle = connect_nbd(cluster.attach_volume(name))
+    fill_cluster(connect_nbd(cluster.create_and_attach_volume(GIB, "filler")))
+
+    expected = bytearray(original)
+    for offset in range(512, len(original), BLOCK_BYTES):
+        handle.trim(1024, offset)
+        expected[offset : offset + 1024] = bytes(1024)
+    assert not try_write(handle, MIB, b"x" * 512)
+    snapshot = connect_nbd(cluster.attach_volume("disk@base"))
+    is_correct = read_range(handle, 0, len(original)) == expected
+    is_snapshot_intact = read_range(snapshot, 0, len(original)) == original
+    assert is_correct
+    assert is_snapshot_intact
+
+
 def test_rebuild_that_does_not_fit_waits_until_space_is_added(start_cluster):
     cluster = start_cluster(servers=4, disks=1, disk_size=DISK_BYTES, rebuild_delay="2s")
     cluster.create_volume("unused", GIB)

@@ -237,6 +237,23 @@ TEST_F(DiskStoreTest, FullDiskStoresVersionsForASealAndKeepsRoomForOverwrites) {
   EXPECT_EQ(get_store().list_damaged_chunks().size(), 1);
 }
 
+TEST_F(DiskStoreTest, PartialDiscardsOnFullDiskLeaveRoomForSealsAndOverwrites) {
+  fill_disk();
+  const auto merge_block = [&](const ChunkKey& key, std::uint16_t block, SpacePolicy policy) {
+    return merge_fragment(key, make_fragment(key, {block, 1}, ++last_sequence), policy);
+  };
+  constexpr ChunkKey kSharedKey{2, 0};
+  std::uint16_t block = 0;
+  while (block < kBlocksPerChunk &&
+         merge_block(kSharedKey, block, SpacePolicy::kUseDiscardReserve)) {
+    ++block;
+  }
+  EXPECT_GT(block, 0);
+  ASSERT_LT(block, kBlocksPerChunk);
+  EXPECT_TRUE(merge_block(kSharedKey, block, SpacePolicy::kUseRepairReserve));
+  EXPECT_TRUE(merge_block(kSharedKey, 0, SpacePolicy::kUseDiscardReserve)) << "an overwrite";
+}
+
 TEST_F(DiskStoreTest, FullDiskAcceptsOverwriteOfBlockThatIsNotFoldedYet) {
   current_layer_id = 2;
   ASSERT_TRUE(write_blocks({2, 0}, {0, 4}));

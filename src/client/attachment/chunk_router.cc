@@ -45,16 +45,17 @@ void ChunkRouter::read_blocks(const ChunkRead& request, Callback<ChunkFragment>&
 }
 
 void ChunkRouter::write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer&& data,
-                               Callback<void>&& callback) {
+                               WritePurpose purpose, Callback<void>&& callback) {
   if (bool has_moved = false; route_chunk(chunk_index, has_moved)) {
     submit_operation({.kind = Kind::kWrite,
                       .request = {chunk_index, range},
                       .callback = std::move(callback),
                       .data = std::move(data),
+                      .purpose = purpose,
                       .layer_id = chunks_.attachment.layers.get_top()},
                      has_moved);
   } else {
-    driver_.write_blocks(chunk_index, range, std::move(data), std::move(callback));
+    driver_.write_blocks(chunk_index, range, std::move(data), purpose, std::move(callback));
   }
 }
 
@@ -171,8 +172,12 @@ void ChunkRouter::submit_operation(Operation operation, bool has_moved) {
     return;
   }
   ++chunk.running_count;
-  ShardOperation sent{0, operation.kind, has_moved, operation.request,
-                      std::exchange(operation.data, {})};
+  ShardOperation sent{0,
+                      operation.kind,
+                      has_moved,
+                      operation.request,
+                      std::exchange(operation.data, {}),
+                      operation.purpose};
   sent.operation_id = add_operation(std::move(operation));
   const std::size_t owner = get_owner(sent.request.chunk_index);
   queue_for_shard(owner, std::move(sent));
@@ -258,7 +263,7 @@ void ChunkRouter::take_chunk_back(ChunkIndex chunk_index,
       driver_.read_blocks(operation.request, std::move(operation.read_callback));
     } else {
       driver_.write_blocks(chunk_index, operation.request.range, std::move(operation.data),
-                           std::move(operation.callback));
+                           operation.purpose, std::move(operation.callback));
     }
   }
   listener_.handle_abandoned_write();

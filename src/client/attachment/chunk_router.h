@@ -28,7 +28,7 @@ class ChunkRouter {
   ~ChunkRouter();
 
   void read_blocks(const ChunkRead& request, Callback<ChunkFragment>&& callback);
-  void write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer&& data,
+  void write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer&& data, WritePurpose purpose,
                     Callback<void>&& callback);
   void wait_for_replication(Task task);
   /// Fails the operations of other threads, and ends the shards.
@@ -53,6 +53,7 @@ class ChunkRouter {
     Callback<void> callback;
     /// Kept until the write is sent.
     Buffer data;
+    WritePurpose purpose = WritePurpose::kWrite;
     /// The top layer when the write was submitted.
     LayerId layer_id = 0;
     /// Set once the shard has abandoned the write.

@@ -117,8 +117,8 @@ void OperationDriver::read_blocks(const ChunkRead& request, Callback<ChunkFragme
 }
 
 void OperationDriver::write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer data,
-                                   Callback<void> callback) {
-  start_operation<Write>(callback, chunk_index, range, std::move(data));
+                                   WritePurpose purpose, Callback<void> callback) {
+  start_operation<Write>(callback, chunk_index, range, std::move(data), purpose);
 }
 
 void OperationDriver::list_chunks(ChunkRange range, Callback<std::vector<ChunkIndex>> callback) {
@@ -179,7 +179,8 @@ void OperationDriver::send_writes(Write& write, const WriteActions& actions) {
   const ReplicaSet& replica_set = write.machine.get_replica_set();
   // The call has no owner, because a write is useful to its member after the attachment has ended.
   BlockCall call{
-      .header = build_block_header(replica_set.get_epoch(), write.machine.get_chunk_index(), {}),
+      .header = build_block_header(replica_set.get_epoch(), write.machine.get_chunk_index(),
+                                   write.machine.get_header_range()),
       .fragment = write.machine.get_fragment()};
   const MemberMask forwarded = actions.relay | actions.relay_peers;
   const auto is_outdated = [this](ServerId server_id) {
@@ -345,7 +346,8 @@ void OperationDriver::rewrite_blocks(const ReadMachine& machine) {
   const ChunkIndex chunk_index = machine.get_request().chunk_index;
   if (listener_.may_rewrite() && !chunks_.reconciled.are_writes_held(chunk_index)) {
     for (BlockRewrite& rewrite : machine.list_rewrites()) {
-      write_blocks(chunk_index, rewrite.range, std::move(rewrite.data), [](const Result<void>&) {});
+      write_blocks(chunk_index, rewrite.range, std::move(rewrite.data), WritePurpose::kWrite,
+                   [](const Result<void>&) {});
     }
   }
 }

@@ -113,7 +113,8 @@ class OperationDriver {
 
   void read_blocks(const ChunkRead& request, Callback<ChunkFragment> callback);
   /// Empty `data` discards the blocks.
-  void write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer data, Callback<void> callback);
+  void write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer data, WritePurpose purpose,
+                    Callback<void> callback);
   /// Returns the chunks that may have blocks; see ListingMachine.
   void list_chunks(ChunkRange range, Callback<std::vector<ChunkIndex>> callback);
   /// Starts to reconcile a chunk for which no guest request waits, and which is not being

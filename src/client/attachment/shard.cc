@@ -42,7 +42,7 @@ void Shard::start_operation(ShardOperation& operation) {
       break;
     case ShardOperation::Kind::kWrite:
       driver_.write_blocks(chunk_index, operation.request.range, std::move(operation.data),
-                           [this, operation_id](const Result<void>& result) {
+                           operation.purpose, [this, operation_id](const Result<void>& result) {
                              add_result(operation_id, result.map([] { return ChunkFragment(); }));
                            });
       break;

@@ -20,6 +20,7 @@ struct ShardOperation {
   /// A write uses its chunk and its range.
   ChunkRead request;
   Buffer data;
+  WritePurpose purpose = WritePurpose::kWrite;
 };
 
 struct ShardBatch {

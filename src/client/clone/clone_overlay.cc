@@ -53,8 +53,9 @@ void CloneOverlay::read_clone_blocks(const ChunkRead& request, Callback<ChunkFra
 }
 
 void CloneOverlay::write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer&& data,
-                                Callback<void>&& callback) {
-  attachment_.get_router().write_blocks(chunk_index, range, std::move(data), std::move(callback));
+                                Callback<void>&& callback, WritePurpose purpose) {
+  attachment_.get_router().write_blocks(chunk_index, range, std::move(data), purpose,
+                                        std::move(callback));
 }
 
 void CloneOverlay::list_chunks(ChunkRange range, Callback<std::vector<ChunkIndex>> callback) {

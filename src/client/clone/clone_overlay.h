@@ -27,7 +27,7 @@ class CloneOverlay {
                  : attachment_.get_router().read_blocks(request, std::move(callback));
   }
   void write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer&& data,
-                    Callback<void>&& callback);
+                    Callback<void>&& callback, WritePurpose purpose = WritePurpose::kWrite);
   void list_chunks(ChunkRange range, Callback<std::vector<ChunkIndex>> callback);
 
  private:

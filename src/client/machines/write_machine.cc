@@ -15,8 +15,8 @@ constexpr std::uint64_t kQuietVolumeDivisor = 32;
 }  // namespace
 
 WriteMachine::WriteMachine(ChunkStates& chunks, ChunkIndex chunk_index, BlockRange range,
-                           Buffer data)
-    : chunks_(chunks), chunk_index_(chunk_index) {
+                           Buffer data, WritePurpose purpose)
+    : chunks_(chunks), chunk_index_(chunk_index), purpose_(purpose) {
   KOBALT_CHECK(range.block_count > 0 && range.get_end_block() <= kBlocksPerChunk);
   KOBALT_CHECK(data.empty() || data.size() == range.block_count * kBlockBytes);
   fragment_.extents.push_back({range, data.empty() ? BlockContent::kZero : BlockContent::kData});

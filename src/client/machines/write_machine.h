@@ -11,6 +11,9 @@
 
 namespace kobalt {
 
+/// A discard of part of a block writes the rest of that block, which a full disk still accepts.
+enum class WritePurpose : std::uint8_t { kWrite, kPartialDiscard };
+
 struct WriteActions : Actions {
   /// Call advance_state when the chunk's reconciliation releases its writes.
   bool is_held = false;
@@ -31,7 +34,8 @@ struct WriteActions : Actions {
 class WriteMachine {
  public:
   /// Empty `data` discards the blocks.
-  WriteMachine(ChunkStates& chunks, ChunkIndex chunk_index, BlockRange range, Buffer data);
+  WriteMachine(ChunkStates& chunks, ChunkIndex chunk_index, BlockRange range, Buffer data,
+               WritePurpose purpose = WritePurpose::kWrite);
   WriteMachine(const WriteMachine&) = delete;
   WriteMachine& operator=(const WriteMachine&) = delete;
 
@@ -45,6 +49,10 @@ class WriteMachine {
   [[nodiscard]] ChunkIndex get_chunk_index() const { return chunk_index_; }
   [[nodiscard]] const ChunkFragment& get_fragment() const { return fragment_; }
   [[nodiscard]] const ReplicaSet& get_replica_set() const { return quorum_.get_replica_set(); }
+  /// See BlockRequestHeader::range.
+  [[nodiscard]] BlockRange get_header_range() const {
+    return purpose_ == WritePurpose::kPartialDiscard ? get_extent().range : BlockRange{};
+  }
   [[nodiscard]] std::uint32_t get_attempt() const { return attempt_; }
 
  private:
@@ -77,6 +85,7 @@ class WriteMachine {
 
   ChunkStates& chunks_;
   ChunkIndex chunk_index_;
+  WritePurpose purpose_;
   State state_ = State::kHeld;
   /// No quorum was within reach at some time, so the latency says nothing about the load.
   bool has_met_fault_ = false;

@@ -171,6 +171,9 @@ void BlockWriter::modify_block(ByteRange block, Buffer content) {
   for (const QueuedWrite& write : writes) {
     content = write.piece == block ? write.data : replace_bytes(content, write.piece, write.data);
   }
+  const WritePurpose purpose = std::ranges::any_of(writes, &Buffer::empty, &QueuedWrite::data)
+                                   ? WritePurpose::kPartialDiscard
+                                   : WritePurpose::kWrite;
   auto finish = [this, block, content,
                  writes = std::move(writes)](const Result<void>& result) mutable {
     // After a failed write, only a read can tell the block's content.
@@ -185,7 +188,7 @@ void BlockWriter::modify_block(ByteRange block, Buffer content) {
     }
   };
   blocks_.write_blocks(block.get_chunk_index(), block.get_blocks(), std::move(content),
-                       std::move(finish));
+                       std::move(finish), purpose);
 }
 
 }  // namespace kobalt

@@ -37,7 +37,7 @@ struct BlockRequestHeader {
   Generation generation = 0;
   /// The destination, which protects against a reused address.
   ServerId server_id = 0;
-  /// The blocks to read. Unused in a write.
+  /// The blocks to read. In a write it is empty, unless the write discards part of that block.
   BlockRange range;
   /// The layers to read, in at most LayerSet::kMaxRangeCount ranges. Unused in a write.
   LayerSet layers{0};

@@ -85,9 +85,12 @@ void BlockService::store_blocks(Message message, Responder responder) {
   const auto& extents = request->fragment.extents;
   const bool may_vote =
       repairer_.check_vote(*partition_id, key, extents.empty() ? 0 : extents[0].version.sequence);
+  const bool is_partial_discard =
+      request->header.range.block_count == 1 && size_bytes == kBlockBytes;
   Disk& disk = context_.partitions.get_disk(*partition_id);
   disk.get_store().merge_fragment(
-      *partition_id, key, std::move(request->fragment), SpacePolicy::kKeepReserve,
+      *partition_id, key, std::move(request->fragment),
+      is_partial_discard ? SpacePolicy::kUseDiscardReserve : SpacePolicy::kKeepReserve,
       context_.lifetime.guard(
           [this, &disk, size_bytes, may_vote, start_time = context_.loop.get_time(),
            responder = std::move(responder)](const Result<void>& result) mutable {

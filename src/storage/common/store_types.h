@@ -124,6 +124,9 @@ enum class ReadMode : std::uint8_t {
 enum class SpacePolicy : std::uint8_t {
   /// A merge that increases the used space fails with kNoSpace on a full disk.
   kKeepReserve,
+  /// It may use the smallest part of the reserve. For the new copy of a block that is shared with a
+  /// snapshot or an origin, and of which a guest discards a part.
+  kUseDiscardReserve,
   /// It may use part of the reserve.
   kUseReserve,
   /// It may use a smaller part, which leaves room for the guests' overwrites of unknown blocks.

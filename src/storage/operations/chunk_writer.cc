@@ -210,8 +210,14 @@ Result<void> ChunkWriter::apply_merge(ChunkView& view, ChunkAttributes& attribut
   if (!result || !view.is_complete() || change_.entries.empty()) {
     return result;
   }
-  result = check_space(view, {&change_, 1}, merge.space_policy, SpacePurpose::kDiscard);
-  if (!result && merge.space_policy == SpacePolicy::kKeepReserve && change_.added_data_blocks > 0 &&
+  // As an overwrite, a partial discard may use more of the reserve than as a discard.
+  const bool is_partial_discard = merge.space_policy == SpacePolicy::kUseDiscardReserve;
+  const SpacePolicy policy = is_partial_discard ? SpacePolicy::kKeepReserve : merge.space_policy;
+  result = check_space(view, {&change_, 1}, policy, SpacePurpose::kDiscard);
+  if (!result && is_partial_discard) {
+    result = check_space(view, {&change_, 1}, merge.space_policy, SpacePurpose::kDiscard);
+  }
+  if (!result && policy == SpacePolicy::kKeepReserve && change_.added_data_blocks > 0 &&
       change_.added_data_blocks <=
           change_.replaced_data_blocks + count_blocks_replaced_by_fold(view, change_) &&
       view.is_complete()) {
@@ -354,6 +360,8 @@ Result<void> ChunkWriter::check_space(ChunkView& view, std::span<const LayerChan
   }
   if (space_policy == SpacePolicy::kUseWholeReserve) {
     purpose = SpacePurpose::kArchive;
+  } else if (space_policy == SpacePolicy::kUseDiscardReserve) {
+    purpose = SpacePurpose::kDiscard;
   } else if (space_policy == SpacePolicy::kUseRepairReserve ||
              space_policy == SpacePolicy::kUseReserveOrOmitData) {
     purpose = SpacePurpose::kRepair;
