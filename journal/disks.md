@@ -74,8 +74,8 @@ not cover a write that a replica missed without knowing it, and one seed in 48,0
 through an ordinary move, which makes the survivors merge.
 
 A row of two has no spare replica. In 5 seeds of 100,800, passing errors outlasted the rebuild delay, and another server
-was wiped or rolled back before the first had joined again. So an offline disk is now refilled in place only after
-`kobalt disk remove`. Keeping the server in the row with an empty copy would lift that limit.
+was wiped or rolled back before the first had joined again. So an offline disk is refilled in place only after
+60 s of uninterrupted absence, or after `kobalt disk remove`. Keeping the server in the row with an empty copy would lift that limit.
 
 ## The speed of a disk's rebuild
 

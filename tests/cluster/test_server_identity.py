@@ -9,6 +9,7 @@ import shutil
 import socket
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -175,6 +176,40 @@ def test_resumed_server_does_not_write_to_a_disk_that_was_taken_over(start_clust
     is_unchanged = path.read_bytes() == contents
     assert is_unchanged
     assert read_range(handle, 0, BLOCK_BYTES) == NEW_BLOCK
+
+
+def test_two_restarting_machines_do_not_displace_each_other_forever(start_cluster, tmp_path):
+    cluster = start_cluster(**OPTIONS, disks=1)
+    (path,) = cluster.get_disk_paths("server-1")
+    first_command = get_command_line(cluster, "server-1")
+    server = cluster.list_servers()["server-1"]
+    address = server["address"].rsplit(":", 1)[0] + ":7401"
+    cluster.stop_processes("server-1")
+    with create_loop_device(path) as device, contextlib.ExitStack() as stack:
+        second_command = replace_options(
+            list(first_command), disk=device, address=address, http_address="off"
+        )
+        commands = [second_command, first_command]
+        processes = [stack.enter_context(run_server(second_command, tmp_path / "0.log"))]
+
+        def has_takeover_mark():
+            with path.open("rb") as disk:
+                return os.pread(disk.fileno(), 8, BLOCK_BYTES) == b"KOBALTTM"
+
+        wait_until(has_takeover_mark, "the second machine has marked the disk")
+        # Half of the takeover delay leaves each machine the most time to displace the other.
+        time.sleep(2)
+        processes.append(stack.enter_context(run_server(first_command, tmp_path / "1.log")))
+
+        def restart_exited_servers():
+            """Returns whether one of them has registered."""
+            for index, command in enumerate(commands):
+                if processes[index].poll() is not None:
+                    log_path = tmp_path / f"{index}.log"
+                    processes[index] = stack.enter_context(run_server(command, log_path))
+            return cluster.list_servers()["server-1"]["incarnation"] > server["incarnation"]
+
+        wait_until(restart_exited_servers, "one machine registers")
 
 
 def test_server_writes_to_no_disk_until_a_monitor_answers(start_cluster, tmp_path):

@@ -123,7 +123,7 @@ void rebuild_dead_disk_on_other_servers(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
-void refill_dead_disk_in_place(Scheduler& scheduler) {
+void check_refill_in_place(Scheduler& scheduler, bool is_removed) {
   Simulation simulation(scheduler, generate_two_disk_parameters(scheduler, kReplicaCount));
   ServerNode& server = *shuffle_replicas(simulation)[0];
   simulation.workload.cover_volumes(OperationKind::kWrite);
@@ -134,14 +134,30 @@ void refill_dead_disk_in_place(Scheduler& scheduler) {
   scheduler.run_for(simulation.environment.parameters.monitor.rebuild_delay + 10s);
   require_condition(fetch_disk(simulation, server, 0).report().partition_count() == partition_count,
                     "an offline disk keeps the partitions that no other server can take");
-  set_disk_goal(simulation, server, 0, proto::DISK_GOAL_REMOVE);
+  if (is_removed) {
+    set_disk_goal(simulation, server, 0, proto::DISK_GOAL_REMOVE);
+  } else {
+    // The load starts shortly before the refill.
+    scheduler.run_for(44s);
+  }
   simulation.workload.start_load();
   simulation.cluster.wait_until("the disk is released", [&] {
     return !fetch_disk(simulation, server, 0).report().is_registered();
   });
   simulation.workload.stop_load();
-  server.retire_disk(0);
+  // Otherwise the server formats and uses the disk when its fault ends.
+  if (is_removed) {
+    server.retire_disk(0);
+  }
   simulation.require_convergence();
+}
+
+void refill_dead_disk_in_place(Scheduler& scheduler) {
+  check_refill_in_place(scheduler, /*is_removed=*/true);
+}
+
+void refill_dead_disk_without_operator(Scheduler& scheduler) {
+  check_refill_in_place(scheduler, /*is_removed=*/false);
 }
 
 /// Both survivors report complete copies, but cannot compare them, so either may lack a write.
@@ -623,6 +639,7 @@ std::vector<Scenario> list_disk_scenarios() {
           {"lose_cache_of_offline_disk", lose_cache_of_offline_disk},
           {"rebuild_dead_disk_on_other_servers", rebuild_dead_disk_on_other_servers},
           {"refill_dead_disk_in_place", refill_dead_disk_in_place},
+          {"refill_dead_disk_without_operator", refill_dead_disk_without_operator},
           {"refill_before_survivors_merge", refill_before_survivors_merge},
           {"accept_loss_beside_failed_replica", accept_loss_beside_failed_replica},
           {"drain_disk_under_writes", drain_disk_under_writes},

@@ -27,6 +27,8 @@ constexpr double kMaxFillForAutomaticDrain = 0.8;
 /// How long a disk that was missing at its server's start is awaited before its rebuild.
 constexpr Duration kUnseenDiskDelay = 30s;
 constexpr std::size_t kMaxImpairedServers = 256;
+/// The shortest uninterrupted absence after which an offline disk is refilled on its own server.
+constexpr Duration kMinRefillDelay = 60s;
 /// A smaller change of a server's capacity is not worth moving partitions.
 constexpr double kWeightTolerance = 0.02;
 
@@ -76,6 +78,9 @@ void DiskPolicy::assess_absent_disks() {
       affected_servers.push_back(server_id);
     }
   }
+  absl::erase_if(absence_start_times_, [&](const auto& entry) {
+    return std::ranges::count(affected_servers, entry.first) == 0;
+  });
   // So many disks have a common cause, and will probably return.
   const bool is_mass_outage =
       affected_servers.size() > std::max<std::size_t>(2, state_.get_map().servers.size() / 10);
@@ -99,12 +104,16 @@ void DiskPolicy::assess_absent_disks() {
     const auto has_other_voters = [&](PartitionId partition_id) {
       return tracker_.are_other_replicas_at_least(server_id, partition_id, CopyState::kIncomplete);
     };
-    // A refill discards the copies before new ones exist, so one more loss would stall them.
+    // A refill leaves two members for a moment, so a transient error must not start one.
+    const Duration now = tracker_.get_running_time();
     assessment.has_awaited_disk =
-        std::ranges::any_of(view.get_disk_reports(), [&](const proto::DiskReport& disk) {
-          return is_absent(disk) && disk.condition() != proto::DISK_FAILED &&
-                 get_directive(record, disk.disk_id()).goal() != proto::DISK_GOAL_REMOVE;
-        });
+        now - absence_start_times_.try_emplace(server_id, now).first->second < kMinRefillDelay &&
+        std::ranges::any_of(
+            view.get_disk_reports(),
+            [&](const proto::DiskReport& disk) {
+              return is_absent(disk) && disk.condition() != proto::DISK_FAILED &&
+                     get_directive(record, disk.disk_id()).goal() != proto::DISK_GOAL_REMOVE;
+            });
     assessment.may_refill = assessment.are_absent_disks_lost && !assessment.has_awaited_disk &&
                             !is_server_awaited && view.heartbeat.disk_heartbeat().can_refill() &&
                             std::ranges::all_of(view.missing_partitions, has_other_voters);

@@ -51,6 +51,8 @@ class DiskPolicy {
   const MonitorOptions& options_;
   /// By disk id.
   absl::btree_map<std::uint64_t, Suspect> suspects_;
+  /// By server id, the running time since which it has been up with an absent disk.
+  absl::btree_map<ServerId, Duration> absence_start_times_;
   std::vector<ServerId> impaired_server_ids_;
 };
 

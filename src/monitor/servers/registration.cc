@@ -207,9 +207,15 @@ Result<proto::Registration> get_registration(ChangeDraft& draft, ServerTracker& 
         }
         *registration.mutable_disks() = record.disks();
         *registration.mutable_disk_paths() = record.disk_paths();
+        // A process asks without a known state before it opens any disk.
+        const bool is_start = !request.has_known_state() && !request.address().empty();
         if (const ServerEntry* other = find_other_machine(draft.get_state(), request, tracker)) {
           registration.set_other_machine_address(other->address);
-          registration.set_is_other_machine_live(is_live(tracker, request.server_id()));
+          registration.set_is_other_machine_live(
+              is_live(tracker, request.server_id()) ||
+              (is_start && !tracker.try_start_takeover(request.server_id())));
+        } else if (is_start) {
+          tracker.record_registered_machine_start(request.server_id());
         }
         if (registration.is_other_machine_live()) {
           tracker.edit_assessment(request.server_id()).was_duplicate_refused = true;

@@ -14,6 +14,8 @@ namespace {
 
 /// A server that is registering repeats its request within this time.
 constexpr Duration kMaxRegistrationInterval = std::chrono::seconds(20);
+/// Longer than a server needs to take its disks back, replay their logs and register.
+constexpr Duration kTakeoverRefusalDuration = std::chrono::seconds(60);
 
 /// Replaces `stored` with the valid ids of `reported`, and returns whether it has gained one.
 bool replace_partitions(PartitionIdSet& stored,
@@ -35,6 +37,8 @@ void store_report(ServerView& view, const proto::PartitionReport& report,
   view.report_epoch = report.epoch();
   view.synchronized_partitions = {report.synchronized().begin(), report.synchronized().end()};
   replace_partitions(view.salvageable_partitions, report.salvageable(), partition_count);
+  replace_partitions(view.partitions_with_dropped_writes, report.with_dropped_writes(),
+                     partition_count);
   const bool has_new_missing =
       replace_partitions(view.missing_partitions, report.missing(), partition_count);
   if (replace_partitions(view.draining_partitions, report.draining(), partition_count) ||
@@ -224,6 +228,18 @@ void ServerTracker::record_stop(ServerId server_id) {
 void ServerTracker::record_rollback_check(std::uint32_t server_id) {
   if (server_id < views_.size()) {
     views_[server_id].is_checking_disks = true;
+  }
+}
+
+bool ServerTracker::try_start_takeover(ServerId server_id) {
+  ServerView& view = views_[server_id];
+  view.is_takeover_running = running_time_ >= view.takeover_refusal_deadline;
+  return view.is_takeover_running;
+}
+
+void ServerTracker::record_registered_machine_start(std::uint32_t server_id) {
+  if (server_id < views_.size() && std::exchange(views_[server_id].is_takeover_running, false)) {
+    views_[server_id].takeover_refusal_deadline = running_time_ + kTakeoverRefusalDuration;
   }
 }
 

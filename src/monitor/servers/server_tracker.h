@@ -95,6 +95,7 @@ struct ServerView {
   PartitionIdSet missing_partitions;
   PartitionIdSet draining_partitions;
   PartitionIdSet salvageable_partitions;
+  PartitionIdSet partitions_with_dropped_writes;
   /// The report_sequence that last added a missing or draining partition.
   std::uint64_t vacating_report_sequence = 0;
   bool has_recovering_partition = false;
@@ -110,6 +111,11 @@ struct ServerView {
   Duration attempt_deadline{};
   /// Until then, it counts as starting, which includes opening its disks.
   Duration start_deadline{};
+  /// Another machine was allowed to take its disks over, and the registered one has not started
+  /// since.
+  bool is_takeover_running = false;
+  /// Until then, no further takeover starts.
+  Duration takeover_refusal_deadline{};
 };
 
 using DiskStates = google::protobuf::RepeatedPtrField<proto::DiskState>;
@@ -142,7 +148,12 @@ class ServerTracker {
   [[nodiscard]] std::uint64_t get_outage_revision() const { return outage_revision_; }
   void record_accepted_loss() { ++outage_revision_; }
 
+  /// Returns whether another machine may take over the disks of a silent server. Two machines that
+  /// restart after each displacement would alternate forever, so the registered one has priority.
+  [[nodiscard]] bool try_start_takeover(ServerId server_id);
+
   /// These ignore an id that is not in the committed map.
+  void record_registered_machine_start(std::uint32_t server_id);
   void record_start(std::uint32_t server_id);
   void record_registration_attempt(std::uint32_t server_id);
   void record_rollback_check(std::uint32_t server_id);
