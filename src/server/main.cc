@@ -22,6 +22,7 @@
 #include "security/cluster_runtime.h"
 #include "security/machine_agent.h"
 #include "security/secret.h"
+#include "server/disk/position_file.h"
 #include "server/server.h"
 #include "server/server_loops.h"
 
@@ -162,6 +163,17 @@ void configure_path_file(const ClusterConfig& config, ServerOptions& options) {
   };
 }
 
+std::shared_ptr<PositionFile> open_position_file(const std::filesystem::path& runtime_directory,
+                                                 std::uint64_t disk_id) {
+  const auto file =
+      PositionFile::map_file(runtime_directory / ".positions" / fmt::format("{:016x}", disk_id));
+  if (!file) {
+    spdlog::info("the log position of disk_id={:016x} is not kept across a crash: {}", disk_id,
+                 file.error().message);
+  }
+  return file.value_or(nullptr);
+}
+
 Result<void> run_server(Arguments arguments) {
   const Result<ClusterConfig> config = load_cluster_config(arguments.config_path);
   if (!config) {
@@ -201,6 +213,7 @@ Result<void> run_server(Arguments arguments) {
   options.machine_id = read_machine_id();
   generate_random_bytes(std::as_writable_bytes(std::span(&options.position_key, 1)));
   configure_path_file(*config, options);
+  options.open_position_file = std::bind_front(open_position_file, config->runtime_directory);
   options.find_signatures = find_device_signatures;
   options.open_device = [&, deadline = TimePoint::clock::now() +
                                        kFirstLockTimeout](const std::string& path) {

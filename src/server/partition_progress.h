@@ -51,6 +51,8 @@ class PartitionProgress {
   void mark_incomplete() { is_complete_ = false; }
   /// Records whether a chunk has an unknown block or a lost slot.
   void set_damaged(bool is_damaged) { is_damaged_ = is_damaged; }
+  /// Records whether a repair has left a chunk with dropped writes.
+  void set_dropped_writes(bool has_dropped_writes) { has_dropped_writes_ = has_dropped_writes; }
 
   /// Requests a merge that starts after this call. Returns whether the caller must queue one;
   /// otherwise one is queued already, or finish_merge will ask for it.
@@ -67,6 +69,7 @@ class PartitionProgress {
   [[nodiscard]] bool is_synchronized() const;
   /// Whether the server is not known to lack an acknowledged write.
   [[nodiscard]] bool is_complete() const { return is_complete_ && !is_damaged_; }
+  [[nodiscard]] bool has_dropped_writes() const { return has_dropped_writes_; }
   [[nodiscard]] bool has_outstanding_merge() const { return (requested_ | running_) != 0; }
 
  private:
@@ -78,6 +81,7 @@ class PartitionProgress {
   RecoveryState recovery_ = RecoveryState::kNone;
   bool is_complete_ = false;
   bool is_damaged_ = false;
+  bool has_dropped_writes_ = false;
   MemberMask self_ = 0;
   MemberMask replicas_ = 0;
   MemberMask requested_ = 0;

@@ -183,6 +183,9 @@ void PartitionTable::add_to_report(PartitionId partition_id, proto::PartitionRep
   if (is_failed || is_recovering(progress)) {
     report.add_recovering(partition_id);
   }
+  if (progress.has_dropped_writes()) {
+    report.add_with_dropped_writes(partition_id);
+  }
   if (is_failed) {
     report.add_failed(partition_id);
   }
@@ -207,6 +210,7 @@ void PartitionTable::account_change(PartitionId partition_id, const PartitionPro
     ++change_count_;
   }
   if (current.is_complete() != previous.is_complete() ||
+      current.has_dropped_writes() != previous.has_dropped_writes() ||
       current.is_synchronized() != previous.is_synchronized()) {
     ++change_count_;
   }

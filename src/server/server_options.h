@@ -17,6 +17,7 @@
 namespace kobalt {
 
 struct ConnectionLoop;
+class PositionFile;
 
 inline constexpr std::size_t kMaxDiskCount = 255;
 
@@ -37,6 +38,9 @@ struct ServerOptions {
       [](const std::string& /*encoded*/) {};
   /// What `save_path_changes` last received in an earlier process.
   std::string saved_path_changes;
+  /// Returns null if the machine cannot keep that disk's position across processes.
+  std::function<std::shared_ptr<PositionFile>(std::uint64_t disk_id)> open_position_file =
+      [](std::uint64_t /*disk_id*/) { return nullptr; };
   /// The loops that run the accepted connections. Without any, the main loop does.
   std::vector<const ConnectionLoop*> connection_loops;
   /// Returns the loop that runs the disk's device and store, or null for the main loop.

@@ -146,6 +146,8 @@ class DiskStore {
   [[nodiscard]] virtual bool has_dropped_writes(const ChunkKey& key) const = 0;
   /// Returns those chunks, in key order.
   [[nodiscard]] virtual std::vector<ListedChunk> list_chunks_with_dropped_writes() const = 0;
+  /// Returns the log position of the commit that open_disk has dropped, or 0.
+  [[nodiscard]] virtual LogPosition get_dropped_position() const = 0;
   /// Forgets the chunk's dropped writes if it has them all again, or if `is_unconditional`.
   virtual void resolve_dropped_writes(const ChunkKey& key, bool is_unconditional,
                                       Callback<void> callback) = 0;

@@ -63,6 +63,10 @@ class LoggedDiskStore final : public DiskStore {
     return store_ ? state_->log_position : 0;
   }
 
+  [[nodiscard]] LogPosition get_dropped_position() const override {
+    return store_ ? state_->dropped_position : 0;
+  }
+
   [[nodiscard]] DiskUsage get_usage() const override {
     return store_ ? store_->get_context().policy.get_usage() : DiskUsage{};
   }

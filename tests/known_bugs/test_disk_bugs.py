@@ -1,9 +1,10 @@
 """A server's disks and address."""
 
-import time
+import shutil
+from pathlib import Path
 
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS
+from dev_cluster import BLOCK_BYTES
 from known_bug import (
     SMALL_CLUSTER,
     accepts_connection,
@@ -12,7 +13,8 @@ from known_bug import (
     poll_until,
     wait_for_request,
 )
-from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, write_range
+from test_last_commit import lose_last_commit
+from verified_load import OLD_BLOCK, connect_nbd
 
 
 @pytest.fixture
@@ -22,18 +24,9 @@ def cluster(start_cluster):
 
 @mark_known_bug("DATA-40", is_strict=False)
 def test_write_survives_a_dropped_last_commit_while_its_other_holder_is_late(cluster):
-    uri = cluster.create_and_attach_volume(CHUNK_BYTES)
-    handle = connect_nbd(uri)
-    write_range(handle, 0, OLD_BLOCK)
-    cluster.wait_until_healthy()
-    cluster.kill_processes("server-3")
-    time.sleep(STALL_SECONDS)
-    cluster.kill_processes("monitor-1")
-    (path,) = cluster.get_disk_paths("server-1")
-    previous_contents = path.read_bytes()
-    write_range(handle, 0, NEW_BLOCK)
-    cluster.kill_processes("server-1", "server-2", "gateway-1")
-    path.write_bytes(previous_contents)
+    uri = lose_last_commit(cluster)
+    # As in a power loss.
+    shutil.rmtree(Path(cluster.read_config()["runtime_directory"], ".positions"))
     cluster.try_start_processes("monitor-1", "server-1", "server-3", "gateway-1")
     block = bytearray(BLOCK_BYTES)
     if poll_until(lambda: accepts_connection(uri)):

@@ -22,7 +22,9 @@ PartitionSurvey survey_partitions(const ClusterMap& map, const ServerTracker& tr
     const bool is_replicated = tracker.is_fully_replicated(partition_id);
     // A recovering copy serves each chunk as soon as it has merged it, waiting requests first.
     const auto can_serve = [&](ServerId server_id) {
-      return get_state(server_id) != CopyState::kDown && get_state(server_id) != CopyState::kFailed;
+      return get_state(server_id) != CopyState::kDown &&
+             get_state(server_id) != CopyState::kFailed &&
+             !tracker.get_view(server_id).partitions_with_dropped_writes.contains(partition_id);
     };
     if ((!is_replicated || row.is_moving()) && !row.has_quorum(can_serve)) {
       counts.set_stalled(counts.stalled() + 1);

@@ -36,9 +36,14 @@ std::string_view describe_copy(CopyState state) {
 std::string describe_stall(const StatusInputs& inputs, PartitionId partition_id) {
   std::vector<std::string> clauses;
   for (const ServerId server_id : inputs.state.get_map().rows[partition_id].get_members()) {
-    clauses.push_back(
-        fmt::format("server {} {}", server_id,
-                    describe_copy(inputs.tracker.get_copy_state(server_id, partition_id))));
+    const CopyState state = inputs.tracker.get_copy_state(server_id, partition_id);
+    const bool has_dropped_writes =
+        state >= CopyState::kRecovering &&
+        inputs.tracker.get_view(server_id).partitions_with_dropped_writes.contains(partition_id);
+    clauses.push_back(fmt::format("server {} {}", server_id,
+                                  has_dropped_writes
+                                      ? "has a torn write and waits for every other member"
+                                      : describe_copy(state)));
   }
   return clauses.empty() ? "it has no servers; the cluster needs three hosts"
                          : fmt::format("{}", fmt::join(clauses, ", "));

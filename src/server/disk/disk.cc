@@ -5,6 +5,7 @@
 
 #include "base/utf8.h"
 #include "server/disk/partition_bitmap.h"
+#include "server/disk/position_file.h"
 
 namespace kobalt {
 namespace {
@@ -134,10 +135,21 @@ void Disk::release_device() {
 void Disk::start_serving() {
   KOBALT_CHECK(status_ == DiskStatus::kOpen && !record_.incarnations().empty());
   record_.mutable_incarnations()->rbegin()->set_is_registered(true);
+  if (position_file_ != nullptr) {
+    position_file_->start_incarnation(*record_.incarnations().rbegin());
+  }
   is_serving_ = true;
   is_reinstated_ = false;
   save_record();
   maintain_store();
+}
+
+LogPosition Disk::publish_position() const {
+  const LogPosition position = store_->get_log_position();
+  if (position_file_ != nullptr) {
+    position_file_->record_position(position);
+  }
+  return position;
 }
 
 void Disk::maintain_store() {

@@ -116,6 +116,8 @@ class Disk {
   [[nodiscard]] bool is_draining() const { return goal_ != proto::DISK_GOAL_USE; }
 
   [[nodiscard]] DiskStore& get_store() const { return *store_; }
+  /// Returns the store's log position, after recording it for the next process.
+  [[nodiscard]] LogPosition publish_position() const;
   /// The record has the final positions of all earlier incarnations, so saving it is always safe.
   [[nodiscard]] proto::DiskRecord& get_record() { return record_; }
   [[nodiscard]] const proto::DiskRecord& get_record() const { return record_; }
@@ -145,6 +147,8 @@ class Disk {
   void format_device();
   void handle_salvaged(const Result<void>& result);
   void reinstate_disk();
+  void check_position_file();
+  void mark_copies_failed();
   void set_closed(DiskStatus status, Error reason);
   void abort_opening(DiskStatus status, Error reason);
   void finish_opening();
@@ -188,6 +192,8 @@ class Disk {
   /// The store was open, and has not failed its operations yet.
   bool is_store_active_ = false;
   proto::DiskRecord record_;
+  /// Null unless `store_` has been open.
+  std::shared_ptr<PositionFile> position_file_;
   Timer step_timer_;
   Lifetime lifetime_;
 };

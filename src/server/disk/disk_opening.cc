@@ -4,6 +4,7 @@
 
 #include "base/utf8.h"
 #include "server/disk/disk.h"
+#include "server/disk/position_file.h"
 #include "server/disk/rollback_check.h"
 #include "storage/format/superblock.h"
 
@@ -60,6 +61,7 @@ Callback<void> Disk::continue_with(Step step) {
 }
 
 void Disk::create_store() {
+  position_file_.reset();
   store_ = device_->create_store([this](const Error& error) {
     is_store_active_ = false;
     device_->disconnect_device();
@@ -265,13 +267,28 @@ void Disk::handle_salvaged(const Result<void>& result) {
 void Disk::reinstate_disk() {
   spdlog::warn("disk {} is used again, because an operator has accepted the loss", path_);
   is_reinstated_ = true;
-  // No copy votes before it has merged from the other members, and neither does a copy that the
-  // disk has forgotten. Clients' positions in the lost incarnations must not fail the disk again.
-  record_.set_failed_partitions(record_.partitions());
-  record_.set_has_unassigned_failure(true);
+  mark_copies_failed();
+  // Clients' positions in the lost incarnations must not fail the disk again.
   record_.clear_incarnations();
   last_served_state_.Clear();
   activate_store({});
+}
+
+void Disk::check_position_file() {
+  position_file_ = context_.options.open_position_file(disk_id_);
+  if (position_file_ != nullptr &&
+      position_file_->has_lost_commit(record_, store_->get_dropped_position())) {
+    spdlog::warn("disk {} has lost its last commits, so its copies wait for the other members",
+                 path_);
+    mark_copies_failed();
+  }
+}
+
+void Disk::mark_copies_failed() {
+  // No copy votes before it has merged from the other members, and neither does a copy that the
+  // disk has forgotten.
+  record_.set_failed_partitions(record_.partitions());
+  record_.set_has_unassigned_failure(true);
 }
 
 void Disk::activate_store(const Result<void>& result) {
@@ -281,6 +298,7 @@ void Disk::activate_store(const Result<void>& result) {
                          : result.error());
     return;
   }
+  check_position_file();
   status_ = DiskStatus::kOpen;
   status_time_ = context_.loop.get_time();
   is_store_active_ = true;

@@ -52,6 +52,9 @@ class RemoteStore final : public DiskStore {
   [[nodiscard]] std::vector<ListedChunk> list_chunks_with_dropped_writes() const override {
     return chunks_with_dropped_writes_;
   }
+  [[nodiscard]] LogPosition get_dropped_position() const override {
+    return call_getter(&DiskStore::get_dropped_position);
+  }
   [[nodiscard]] std::vector<VolumeId> list_volumes() const override {
     return call_getter(&DiskStore::list_volumes);
   }

@@ -114,6 +114,7 @@ void DamageRepairer::update_partition(PartitionId partition_id) {
   if (context_.partitions.is_member(partition_id)) {
     context_.partitions.update_progress(partition_id, [&](PartitionProgress& progress) {
       progress.set_damaged(chunk_counts_.contains(partition_id));
+      progress.set_dropped_writes(unresolved_keys_.contains(partition_id));
     });
   }
 }
@@ -281,7 +282,16 @@ void DamageRepairer::finish_attempt(const ChunkKey& key, bool is_intact) {
   if (is_intact && chunk.waiting_tasks.empty()) {
     forget_chunk(key);
   }
-  update_partition(context_.locate_chunk(key));
+  const PartitionId partition_id = context_.locate_chunk(key);
+  if (!is_intact && context_.partitions.has_copy(partition_id) &&
+      context_.get_store(partition_id).has_dropped_writes(key)) {
+    unresolved_keys_[partition_id].insert(key);
+  } else if (const auto keys = unresolved_keys_.find(partition_id);
+             keys != unresolved_keys_.end() && keys->second.erase(key) > 0 &&
+             keys->second.empty()) {
+    unresolved_keys_.erase(keys);
+  }
+  update_partition(partition_id);
   attempt_timer_.start({}, [this] { start_due_attempts(); });
   for (Task& task : tasks) {
     task();

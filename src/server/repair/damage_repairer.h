@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
@@ -86,6 +87,8 @@ class DamageRepairer {
   const ReplicaContext& context_;
   absl::btree_map<ChunkKey, DamagedChunk> chunks_;
   absl::flat_hash_map<PartitionId, std::size_t> chunk_counts_;
+  /// The chunks whose last attempt left dropped writes. No set is empty.
+  absl::btree_map<PartitionId, absl::btree_set<ChunkKey>> unresolved_keys_;
   std::size_t running_count_ = 0;
   Timer attempt_timer_;
   Timer poll_timer_;

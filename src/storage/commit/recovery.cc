@@ -74,6 +74,7 @@ void Recovery::verify_unconfirmed_commit(LogCommit commit) {
           spdlog::debug("dropping the interrupted commit at commit_id={}",
                         last_commit_->get_commit().point.commit_id);
           record_dropped_commit(last_commit_->get_commit().payload, state_);
+          state_.dropped_position = last_commit_->get_commit().header.log_position;
           scan_log();
         }
       });

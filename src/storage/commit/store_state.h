@@ -41,6 +41,8 @@ struct StoreState {
   DiskStatusRecord status;
   /// See DiskStore::has_dropped_writes.
   absl::btree_map<ChunkKey, DroppedWrites> dropped_writes;
+  /// See DiskStore::get_dropped_position.
+  LogPosition dropped_position = 0;
   /// During a pass of LeakCollector, the blocks that it must not free.
   std::optional<SpaceAllocator> marked_blocks;
   /// If set, changes take effect only in memory.

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "base/result.h"
+#include "base/types.h"
+#include "server/disk_record.pb.h"
+
+namespace kobalt {
+
+/// Rule R10: the highest log position of one disk that a reply has carried. It is in shared memory
+/// that outlives the process, so it exposes a commit that the disk lost in the process's crash.
+class PositionFile {
+ public:
+  /// Creates `path` and its directory if necessary. Fails unless they are on tmpfs, because an
+  /// update must never wait for a device.
+  static Result<std::shared_ptr<PositionFile>> map_file(const std::filesystem::path& path);
+
+  void start_incarnation(const proto::IncarnationEntry& entry);
+  void record_position(LogPosition position) {
+    if (position > position_) {
+      position_.store(position, std::memory_order_release);
+    }
+  }
+  /// Returns whether the disk was opened below the recorded position. A commit at
+  /// `dropped_position` does not count, because the store knows which chunks it changed.
+  [[nodiscard]] bool has_lost_commit(const proto::DiskRecord& record,
+                                     LogPosition dropped_position) const;
+
+ private:
+  /// Identifies the IncarnationEntry to which `position_` belongs.
+  std::atomic<std::uint64_t> incarnation_key_;
+  std::atomic<LogPosition> position_;
+};
+
+}  // namespace kobalt
