@@ -155,12 +155,19 @@ bool Reconfiguration::is_move_obsolete(PartitionId partition_id) const {
            (view.missing_partitions.contains(partition_id) && view.has_absent_disk()) ||
            (is_out_of_space && !is_filled);
   };
+  // A step of a rebalance keeps replicas that leave later, and its commit would wait for them.
+  const auto is_leaving_and_down = [&](ServerId server_id) {
+    return row.replicas.contains(server_id) && !assignment_[partition_id].contains(server_id) &&
+           tracker_.get_copy_state(server_id, partition_id) == CopyState::kDown &&
+           get_survivors(partition_id).size() == kReplicaCount;
+  };
   // Two members with failed disks wait for each other (rule R10). At most one of them is a replica,
   // so dropping the move lets it recover.
   const auto failed_count = std::ranges::count_if(row.get_members(), [&](ServerId server_id) {
     return tracker_.get_copy_state(server_id, partition_id) == CopyState::kFailed;
   });
   return failed_count > 1 || std::ranges::any_of(row.target, is_unusable) ||
+         std::ranges::any_of(row.target, is_leaving_and_down) ||
          !has_usable_majority(row.target, partition_id) ||
          row.target.size() < get_survivors(partition_id).size();
 }

@@ -113,6 +113,16 @@ TEST_F(ReconfigurationTest, RebalanceFirstReplacesTheReplicaThatIsDown) {
   EXPECT_EQ(get_row().target, (ServerSet{1, 2, 4}));
 }
 
+TEST_F(ReconfigurationTest, DropsStepThatKeepsALeavingReplicaThatGoesDown) {
+  run_epoch({4, 5, 6});
+  ASSERT_EQ(get_row().target, (ServerSet{4, 2, 3}));
+  advance_time(5s, {3});
+  run_epoch({4, 5, 6});
+  EXPECT_FALSE(get_row().is_moving());
+  run_epoch({5, 6, 4});
+  EXPECT_EQ(get_row().target, (ServerSet{1, 2, 5}));
+}
+
 TEST_F(ReconfigurationTest, IgnoresReportsOfEarlierEpochsAndIncarnations) {
   report_synchronized({1, 2, 4});
   run_epoch({1, 2, 4});
