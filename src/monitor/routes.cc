@@ -1,5 +1,6 @@
 #include "monitor/routes.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include "base/map_lookup.h"
@@ -274,6 +275,21 @@ Result<void> check_has_voters(const ClusterState& state) {
   return {};
 }
 
+/// A few blank servers are a commit quorum for an erased etcd. Unlike a new cluster, they usually
+/// have no partition's three hosts, and their volumes then get ids that the lost state lacks.
+void randomize_first_volume_id(ChangeDraft& draft, std::uint64_t random) {
+  if (draft.get_state().get_last_volume_id() != 0) {
+    return;
+  }
+  absl::flat_hash_set<std::string_view> hosts;
+  for (const auto& [server_id, entry] : draft.get_state().get_map().servers) {
+    hosts.insert(entry.host);
+  }
+  if (hosts.size() < kReplicaCount) {
+    draft.skip_volume_ids((std::uint64_t{1} << 40U) + (random >> 24U));
+  }
+}
+
 proto::Round make_round(std::uint64_t number) {
   proto::Round round;
   round.set_round(number);
@@ -313,6 +329,7 @@ void add_volume_routes(RequestRouter& router) {
   router.route_request(kGetSequence, handle_sequence_query);
   route_record_update(router, kCreateVolume, [](ChangeDraft& draft, const auto& request) {
     return check_has_voters(draft.get_state()).and_then([&] {
+      randomize_first_volume_id(draft, request.request_token());
       return create_volume(draft, request);
     });
   });

@@ -2,6 +2,8 @@
 
 import shutil
 
+import nbd
+import pytest
 from dev_cluster import BLOCK_BYTES, MIB, run_command, wait_until
 from test_upgrade import (  # noqa: F401
     CURRENT,
@@ -11,7 +13,7 @@ from test_upgrade import (  # noqa: F401
     restart_as,
     start_previous_cluster,
 )
-from verified_load import NEW_BLOCK, connect_nbd, write_range
+from verified_load import NEW_BLOCK, connect_nbd, read_range, wait_for_export, write_range
 
 
 def try_start_as(program, cluster, *names):
@@ -30,12 +32,13 @@ def delete_disks(cluster, name):
         path.unlink()
 
 
-def register_blank_server_in_wiped_etcd(cluster, name):
+def register_blank_servers_in_wiped_etcd(cluster, *names):
     cluster.kill_processes("etcd-1", "monitor-1", *cluster.get_names("server"))
     shutil.rmtree(cluster.directory / "etcd-1")
-    delete_disks(cluster, name)
-    try_start_as(CURRENT, cluster, "etcd-1", "monitor-1", name)
-    wait_until(lambda: cluster.get_status().get("up_server_count") == 1, f"{name} has registered")
+    for name in names:
+        delete_disks(cluster, name)
+    try_start_as(CURRENT, cluster, "etcd-1", "monitor-1", *names)
+    wait_until(lambda: cluster.get_status().get("up_server_count") == len(names), "registration")
     # The commit needs the server's archive.
     cluster.run_kobalt("token", "create", "archived")
 
@@ -44,7 +47,7 @@ def test_recovery_does_not_restore_the_cluster_of_a_blank_server(start_cluster):
     cluster = start_cluster(servers=4, disks=1, disk_size="128M", partitions=16)
     create_detached_volume(cluster)
     intact_names = ("server-1", "server-2", "server-3")
-    register_blank_server_in_wiped_etcd(cluster, "server-4")
+    register_blank_servers_in_wiped_etcd(cluster, "server-4")
     try_start_as(CURRENT, cluster, *intact_names)
     cluster.wait_for_status_error("cluster recover")
     cluster.kill_processes("monitor-1", *intact_names)
@@ -64,11 +67,37 @@ def test_recovery_does_not_restore_the_cluster_of_a_blank_server(start_cluster):
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
 
 
+@pytest.mark.parametrize("blank_count", [1, 3])
+def test_volume_of_a_wiped_etcd_reaches_no_recovered_volume(start_cluster, blank_count):
+    cluster = start_cluster(servers=7, disks=1, disk_size="128M", partitions=1, gateways=2)
+    uri = cluster.create_and_attach_volume(MIB)
+    write_range(connect_nbd(uri), 0, NEW_BLOCK)
+    volume_id = cluster.query_json("volume", "info", "disk")["id"]
+    server_names = set(cluster.get_names("server"))
+    blank_names = sorted(server_names - set(cluster.locate_replicas(0)))[:blank_count]
+    cluster.kill_processes("gateway-1")
+    register_blank_servers_in_wiped_etcd(cluster, *blank_names)
+    cluster.create_volume("foreign", MIB)
+    assert blank_count == 3 or cluster.query_json("volume", "info", "foreign")["id"] != volume_id
+    handle = connect_nbd(cluster.attach_volume("foreign", "--gateway", "gateway-2"))
+
+    try_start_as(CURRENT, cluster, *server_names.difference(blank_names))
+    cluster.wait_for_status_error("cluster recover")
+    cluster.run_kobalt("cluster", "recover", "--timeout=10s", "--confirm-data-loss")
+    for name in blank_names:
+        wait_until(lambda name=name: not cluster.list_processes()[name]["pid"], f"{name} exits")
+    cluster.expected_exits.update(blank_names)
+    with pytest.raises(nbd.Error):
+        read_range(handle, 0, BLOCK_BYTES)
+    cluster.try_start_processes("gateway-1", *blank_names)
+    assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == NEW_BLOCK
+
+
 def test_blank_server_does_not_finalize_the_upgrade(start_previous_cluster, previous):  # noqa: F811
     cluster = start_previous_cluster(servers=4, disks=1)
     create_detached_volume(cluster)
     cluster.program = [CURRENT]
-    register_blank_server_in_wiped_etcd(cluster, "server-4")
+    register_blank_servers_in_wiped_etcd(cluster, "server-4")
     try_start_as(previous, cluster, "server-1", "server-2", "server-3")
     wait_until(
         lambda: "lost its disks" in cluster.run_refused("cluster", "recover", "--timeout=3s"),

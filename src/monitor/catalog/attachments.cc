@@ -208,6 +208,17 @@ Result<proto::VolumeInfo> release_volume(ChangeDraft& draft, LeaseTable& leases,
   });
 }
 
+void fence_generations(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume,
+                       Generation generation) {
+  volume.set_min_next_generation(std::max(volume.min_next_generation(), generation + 1));
+  advance_generation(draft, leases, volume, /*has_holder_ended=*/false, {});
+  volume.set_exclusive_generation(volume.generation());
+  volume.set_has_fenced_lease(true);
+  volume.set_is_attached(false);
+  volume.clear_standby();
+  draft.put_volume(std::move(volume));
+}
+
 Result<proto::Empty> validate_generation(const ChangeDraft& draft, VolumeId volume_id,
                                          Generation generation) {
   if (draft.is_generation_unknown(volume_id, generation)) {

@@ -23,6 +23,11 @@ void detach_volume(ChangeDraft& draft, LeaseTable& leases,
 Result<proto::VolumeInfo> release_volume(ChangeDraft& draft, LeaseTable& leases,
                                          const proto::SharingRequest& request, TimePoint now);
 
+/// Fences every attachment up to `generation`, which the catalog need not have issued. The holder
+/// can resume the volume.
+void fence_generations(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume,
+                       Generation generation);
+
 /// Fails if an attachment's generation fails validate_generation.
 Result<proto::RenewLeasesReply> renew_leases(ChangeDraft& draft, LeaseTable& leases,
                                              const proto::RenewLeasesRequest& request,

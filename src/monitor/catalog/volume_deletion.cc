@@ -4,6 +4,14 @@
 
 namespace kobalt {
 
+void put_tombstone(ChangeDraft& draft, VolumeId volume_id) {
+  proto::VolumeRecord tombstone;
+  tombstone.set_volume_id(volume_id);
+  tombstone.set_is_deleted(true);
+  tombstone.set_revision(draft.allocate_revision());
+  draft.put_volume(tombstone);
+}
+
 void erase_volume(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume,
                   std::string action) {
   KOBALT_CHECK(volume.holder().empty() && count_clones(volume) == 0);
@@ -11,12 +19,8 @@ void erase_volume(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord vo
   volume.clear_snapshots();
   volume.set_uses_origins(false);
   release_unused_origins(draft, volume);
-  proto::VolumeRecord tombstone;
-  tombstone.set_volume_id(volume.volume_id());
-  tombstone.set_is_deleted(true);
-  tombstone.set_revision(draft.allocate_revision());
-  draft.put_volume(tombstone);
-  leases.erase_volume(tombstone.volume_id());
+  put_tombstone(draft, volume.volume_id());
+  leases.erase_volume(volume.volume_id());
 }
 
 Result<proto::Empty> delete_volume(ChangeDraft& draft, LeaseTable& leases,

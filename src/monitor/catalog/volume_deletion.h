@@ -6,6 +6,9 @@
 
 namespace kobalt {
 
+/// Marks the id as deleted, so that the servers refuse it and delete its data.
+void put_tombstone(ChangeDraft& draft, VolumeId volume_id);
+
 /// Leaves a tombstone, releases the origin of a clone, and logs `action`. Requires that the volume
 /// has no holder and no clone.
 void erase_volume(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume,

@@ -7,6 +7,7 @@
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
+#include "monitor/catalog/attachments.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_deletion.h"
 #include "monitor/commit/commit_sets.h"
@@ -288,6 +289,7 @@ RecoveryPlan StateRecovery::plan_recovery(const ClusterState& stale_state, std::
     KOBALT_CHECK(archive_->apply_change(std::move(draft).build_change()).has_value());
   }
   repeat_lost_deletions();
+  fence_foreign_volumes(stale_state);
   ClusterMap map = archive_->get_map();
   for (auto& [server_id, entry] : map.servers) {
     entry.incarnation = select_incarnation(stale_state, server_id);
@@ -357,6 +359,30 @@ void StateRecovery::repeat_lost_deletions() {
     if (count_clones(volume) == 0 && has_deleted_volume(entries, volume_id)) {
       volume.clear_holder();
       erase_volume(draft, leases, std::move(volume), "volume.delete");
+    }
+  }
+  KOBALT_CHECK(archive_->apply_change(std::move(draft).build_change()).has_value());
+}
+
+void StateRecovery::fence_foreign_volumes(const ClusterState& stale_state) {
+  const auto has_archived_disk = [this](const auto& server) {
+    const proto::ServerRecord* record = find_value(archive_->get_servers(), server.first);
+    return record != nullptr && std::ranges::any_of(server.second.disks(), [&](const auto& disk) {
+             return has_disk(*record, disk.disk_id());
+           });
+  };
+  if (stale_state.get_volumes().empty() ||
+      std::ranges::any_of(stale_state.get_servers(), has_archived_disk)) {
+    return;
+  }
+  ChangeDraft draft(*archive_);
+  LeaseTable leases({}, {});
+  for (const auto& [volume_id, encoded] : stale_state.get_encoded_volumes()) {
+    const Generation generation = stale_state.get_volumes().at(volume_id).generation();
+    if (const proto::VolumeRecord* volume = draft.find_volume(volume_id); volume == nullptr) {
+      put_tombstone(draft, volume_id);
+    } else if (generation != 0 && generation >= volume->generation()) {
+      fence_generations(draft, leases, *volume, generation);
     }
   }
   KOBALT_CHECK(archive_->apply_change(std::move(draft).build_change()).has_value());

@@ -61,6 +61,8 @@ class StateRecovery {
                                                ServerId server_id) const;
   /// Deletes from the archive the volumes and snapshots whose data the servers have deleted.
   void repeat_lost_deletions();
+  /// Ends the attachments that blank servers have allowed in a wiped etcd.
+  void fence_foreign_volumes(const ClusterState& stale_state);
   /// Adds the disks of the registrations that the archive lacks.
   void adopt_disks(proto::StateChange& snapshot) const;
 

@@ -54,6 +54,7 @@ class ChangeDraft {
   /// Ignores token 0.
   void add_command(std::uint64_t token);
   VolumeId allocate_volume_id() { return ++last_volume_id_; }
+  void skip_volume_ids(std::uint64_t count) { last_volume_id_ += count; }
   std::uint64_t allocate_revision() { return ++last_revision_; }
   /// Logs each holder or standby that joins or leaves the volume, and updates its grants.
   void put_volume(proto::VolumeRecord volume);
