@@ -7,11 +7,9 @@
 - **Fix.** QEMU is not offered that feature, and sends the whole map with each start. libblkio, which requires it, is
   recognized by setting the owner first. On `SIGTERM`, the connection of a stopped device passes to the next gateway, so
   QEMU sees no disconnect at all.
-- **Open.** After a crash during the pause, that QEMU process notices no later restart either, until its guest is paused and resumed. The gateway has
-  neither the guest's memory nor a channel for requests then.
-- **Tried.** A second process that holds the idle sockets at all times let a paused guest survive a crash in a test. It
-  was not kept: an outage of over 30 s still showed the bug, and each control message of a stopped device could block a
-  gateway thread on that process for up to a second.
+  It also does after a crash; see [HANG-70](bug-hang-70-stopped-device.md).
+- **Open.** After an outage of over 30 s during the pause, that QEMU process notices no later restart either, until its guest is
+  paused and resumed. The gateway has neither the guest's memory nor a channel for requests then.
 - **Test.** `test_paused_vhost_user_guest_continues_after_a_gateway_restart`,
   `test_vhost_user_guest_that_is_not_running_keeps_its_connection_in_a_restart`.
 - **Cost.** A QEMU guest can have 8 memory regions, not 256. Each NUMA node and each DIMM takes at least one.

@@ -201,6 +201,10 @@ Result<void> run_gateway(const Arguments& arguments) {
 }  // namespace kobalt
 
 int main(int argc, char** argv) {
+  if (argc == 3 && std::string_view(argv[1]) == kobalt::ConnectionKeeper::kChildOption) {
+    kobalt::ConnectionKeeper::run_child(argv[2]);
+    return EXIT_SUCCESS;
+  }
   kobalt::Arguments arguments;
   CLI::App app("Exports Kobalt volumes to guests.", "kobalt-gateway");
   app.set_version_flag("--version", "kobalt-gateway " KOBALT_VERSION);

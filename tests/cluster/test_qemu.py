@@ -11,7 +11,7 @@ import time
 
 import gateway_support
 import pytest
-from dev_cluster import BLOCK_BYTES, GIB, MIB, SECTOR_BYTES, run_command, wait_until
+from dev_cluster import BLOCK_BYTES, GIB, MIB, SECTOR_BYTES, STALL_SECONDS, run_command, wait_until
 from kobalt_bench import guest
 from kobalt_bench.control import BenchmarkError
 from verified_load import connect_nbd, write_range
@@ -241,22 +241,46 @@ def test_vhost_user_guest_sees_a_resize_during_its_pause(hosts):
     wait_until(lambda: qemu.console.list_rounds()[-1] == 40 * GIB // SECTOR_BYTES, "it grows")
 
 
-def test_vhost_user_guest_that_is_not_running_keeps_its_connection_in_a_restart(hosts):
+def test_vhost_user_guest_that_is_not_running_keeps_its_connection_in_a_restart(
+    hosts, signal_number
+):
     cluster = hosts.cluster
     source = hosts.start_example("gateway-1", get_vhost_user_example())
     source.console.wait_for_rounds(1)
     source.run_command("stop")
     for command in ("cont", "query-status"):
-        cluster.stop_processes("gateway-1")
+        cluster.kill_processes("gateway-1", signal_number=signal_number)
         cluster.start_processes("gateway-1")
         source.run_command(command)
         source.console.wait_for_rounds()
 
     source.run_command("stop")
-    cluster.stop_processes("gateway-1")
+    cluster.kill_processes("gateway-1", signal_number=signal_number)
     # QEMU answers only when it has started the device.
     with concurrent.futures.ThreadPoolExecutor() as executor:
         resumed = executor.submit(source.run_command, "cont")
         cluster.start_processes("gateway-1")
         resumed.result()
     source.console.wait_for_rounds()
+
+
+def test_vhost_user_guest_survives_a_restart_while_its_device_stops(hosts, signal_number):
+    cluster = hosts.cluster
+    qemu = hosts.start_example("gateway-1", get_vhost_user_example())
+    qemu.console.wait_for_rounds(1)
+    cluster.pause_processes(*cluster.locate_replicas(0, "vm-1")[:2])
+    # The guest's next request stalls, and then the stop waits for it.
+    time.sleep(1)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        stopped = executor.submit(qemu.run_command, "stop")
+        time.sleep(STALL_SECONDS)
+        cluster.kill_processes("gateway-1", signal_number=signal_number)
+        cluster.resume_processes(*list(cluster.paused_pids))
+        cluster.start_processes("gateway-1")
+        stopped.result()
+    qemu.run_command("cont")
+    qemu.console.wait_for_rounds()
+    # QEMU would miss this restart if it had seen the first one.
+    cluster.kill_processes("gateway-1")
+    cluster.start_processes("gateway-1")
+    qemu.console.wait_for_rounds()

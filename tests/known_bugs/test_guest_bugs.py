@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from pathlib import Path
 
 from dev_cluster import STALL_SECONDS
 from known_bug import HANG_SECONDS, check_symptom_absent, mark_known_bug, poll_until
@@ -10,7 +11,7 @@ from test_qemu import VOLUME_BYTES, Hosts, get_examples
 
 
 @mark_known_bug("HANG-41", is_strict=False)
-def test_vhost_user_guest_survives_the_restart_after_a_crash_during_its_pause(
+def test_vhost_user_guest_survives_the_restart_after_a_long_outage_in_its_pause(
     start_cluster, tmp_path
 ):
     cluster = start_cluster(servers=3)
@@ -20,7 +21,10 @@ def test_vhost_user_guest_survives_the_restart_after_a_crash_during_its_pause(
         qemu = Hosts(cluster, tmp_path, stack).start_example("gateway-1", example)
         qemu.console.wait_for_rounds(1)
         qemu.run_command("stop")
+        # Ends at once the 30 s for which the idle connections are kept.
+        next(Path(cluster.read_config()["runtime_directory"]).rglob("keeper.sock")).unlink()
         cluster.kill_processes("gateway-1")
+        time.sleep(STALL_SECONDS)
         cluster.start_processes("gateway-1")
         time.sleep(STALL_SECONDS)
         qemu.run_command("cont")

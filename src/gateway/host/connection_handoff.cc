@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <filesystem>
 
 #include "base/byte_codec.h"
 #include "gateway/exports/client_ledger.h"
@@ -47,6 +48,23 @@ bool is_closed(const SuspendedConnection& connection) {
   return ::poll(&request, 1, 0) > 0;
 }
 
+std::vector<int> list_descriptors(const SuspendedConnection& connection) {
+  std::vector numbers{connection.socket.get_number()};
+  if (connection.back_end_channel.is_open()) {
+    numbers.push_back(connection.back_end_channel.get_number());
+  }
+  return numbers;
+}
+
+}  // namespace
+
+Result<void> send_connection(int socket, const SuspendedConnection& connection) {
+  std::string message;
+  StringWriter(message).write_fixed(static_cast<std::uint32_t>(connection.session.ByteSizeLong()));
+  connection.session.AppendToString(&message);
+  return send_with_descriptors(socket, to_byte_span(message), list_descriptors(connection));
+}
+
 std::optional<SuspendedConnection> receive_connection(int socket) {
   std::vector<FileDescriptor> descriptors;
   const auto receive_all = [&](auto span) {
@@ -68,15 +86,14 @@ std::optional<SuspendedConnection> receive_connection(int socket) {
                              std::move(descriptors[1])};
 }
 
-std::vector<int> list_descriptors(const SuspendedConnection& connection) {
-  std::vector numbers{connection.socket.get_number()};
-  if (connection.back_end_channel.is_open()) {
-    numbers.push_back(connection.back_end_channel.get_number());
+Result<FileDescriptor> listen_for_successor(const std::string& path) {
+  ::unlink(path.c_str());
+  Result<FileDescriptor> listener = open_socket(path, ::bind);
+  if (listener && ::listen(listener->get_number(), 1) != 0) {
+    return make_system_error(ErrorCode::kUnavailable, "cannot listen on " + path);
   }
-  return numbers;
+  return listener;
 }
-
-}  // namespace
 
 void ConnectionHandoff::add_connection(SuspendedConnection connection) {
   const std::scoped_lock lock(mutex_);
@@ -88,10 +105,9 @@ Result<void> ConnectionHandoff::leave_connections(const std::string& control_pat
   if (connections_.empty()) {
     return {};
   }
-  ::unlink(path_.c_str());
-  const Result<FileDescriptor> listener = open_socket(path_, ::bind);
+  const Result<FileDescriptor> listener = listen_for_successor(path_);
   std::array<int, 2> pipe_ends{-1, -1};
-  if (!listener || ::listen(listener->get_number(), 1) != 0 || ::pipe(pipe_ends.data()) != 0) {
+  if (!listener || ::pipe(pipe_ends.data()) != 0) {
     return make_system_error(ErrorCode::kUnavailable, "cannot listen on " + path_);
   }
   const FileDescriptor readiness(pipe_ends[0]);
@@ -103,9 +119,7 @@ Result<void> ConnectionHandoff::leave_connections(const std::string& control_pat
   if (pid == 0) {
     close_other_descriptors(std::move(kept));
     ::close(pipe_ends[1]);
-    if (wait_for_successor(listener->get_number(), control_path)) {
-      send_connections(listener->get_number());
-    }
+    serve_successor(listener->get_number(), control_path);
     ::_exit(EXIT_SUCCESS);
   }
   // The successor needs the directory's lock, so the child must have closed its copy.
@@ -115,6 +129,12 @@ Result<void> ConnectionHandoff::leave_connections(const std::string& control_pat
   }
   spdlog::info("pid={} holds connection_count={} for the next gateway", pid, connections_.size());
   return {};
+}
+
+void ConnectionHandoff::serve_successor(int listener, const std::string& control_path) const {
+  if (!connections_.empty() && wait_for_successor(listener, control_path)) {
+    send_connections(listener);
+  }
 }
 
 bool ConnectionHandoff::wait_for_successor(int listener, const std::string& control_path) const {
@@ -137,19 +157,23 @@ void ConnectionHandoff::send_connections(int listener) const {
   ::setsockopt(successor.get_number(), SOL_SOCKET, SO_SNDTIMEO, &kTransferTimeout,
                sizeof(kTransferTimeout));
   for (const SuspendedConnection& connection : connections_) {
-    std::string message;
-    StringWriter(message).write_fixed(
-        static_cast<std::uint32_t>(connection.session.ByteSizeLong()));
-    connection.session.AppendToString(&message);
-    if (!send_with_descriptors(successor.get_number(), to_byte_span(message),
-                               list_descriptors(connection))) {
+    if (!send_connection(successor.get_number(), connection)) {
       return;
     }
   }
 }
 
+std::string ConnectionHandoff::get_keeper_path() const {
+  return std::filesystem::path(path_).replace_filename("keeper.sock");
+}
+
 void ConnectionHandoff::collect_connections() {
-  const Result<FileDescriptor> socket = open_socket(path_, ::connect);
+  collect_from_socket(path_);
+  collect_from_socket(get_keeper_path());
+}
+
+void ConnectionHandoff::collect_from_socket(const std::string& path) {
+  const Result<FileDescriptor> socket = open_socket(path, ::connect);
   if (!socket) {
     return;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,14 +10,20 @@
 
 namespace kobalt {
 
-/// A connection that no server is reading. For vhost-user, `session` has only the export and the
-/// client.
+/// A connection that no server is reading. For vhost-user, `session` has only the export, output
+/// and client.
 struct SuspendedConnection {
   FileDescriptor socket;
   proto::NbdSession session;
   /// Only for vhost-user, and even then it may be closed.
   FileDescriptor back_end_channel;
 };
+
+/// Both block, and use a Unix stream socket.
+Result<void> send_connection(int socket, const SuspendedConnection& connection);
+std::optional<SuspendedConnection> receive_connection(int socket);
+/// Replaces any socket at `path`.
+Result<FileDescriptor> listen_for_successor(const std::string& path);
 
 /// Carries connections from a stopping gateway to its successor, so that clients see only a
 /// delay. The successor starts after the gateway has exited; meanwhile a child process holds the
@@ -32,13 +39,19 @@ class ConnectionHandoff {
   /// Requires that no other thread of the process is working.
   Result<void> leave_connections(const std::string& control_path);
 
-  /// Receives the predecessor's connections, if there are any. Blocks.
+  /// Does the work of that child in this process. `listener` is at this object's path.
+  void serve_successor(int listener, const std::string& control_path) const;
+
+  /// Receives the predecessor's connections, if there are any, also from the child of its
+  /// ConnectionKeeper. Blocks.
   void collect_connections();
+  [[nodiscard]] std::string get_keeper_path() const;
   /// Removes and returns the connections that are entitled to this export.
   std::vector<SuspendedConnection> take_connections(const proto::LocalExport& state);
   void close_connections();
 
  private:
+  void collect_from_socket(const std::string& path);
   [[nodiscard]] bool wait_for_successor(int listener, const std::string& control_path) const;
   void send_connections(int listener) const;
 

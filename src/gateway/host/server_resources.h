@@ -6,7 +6,7 @@
 
 #include "base/units.h"
 #include "gateway/block/memory_pool.h"
-#include "gateway/host/connection_handoff.h"
+#include "gateway/host/connection_keeper.h"
 
 namespace kobalt {
 
@@ -14,6 +14,7 @@ namespace kobalt {
 struct ServerResources {
   std::optional<gid_t> socket_group;
   ConnectionHandoff handoff;
+  ConnectionKeeper keeper{handoff.get_keeper_path()};
   MemoryPool request_memory{768 * kMiB, 256 * kMiB};
   /// Separate, because an idle connection may keep its share for good.
   MemoryPool connection_memory{256 * kMiB};

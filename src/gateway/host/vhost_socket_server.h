@@ -9,21 +9,23 @@ namespace kobalt {
 
 /// Serves an export as a vhost-user-blk device. A front end reconnects by itself, and its memory
 /// has the state of its queues, so a running one is not passed to the next gateway process.
-/// An idle one is, because QEMU 7.2 mishandles a disconnect while its guest does not run.
+/// An idle one is, because QEMU 7.2 mishandles a disconnect while its device is not started.
 class VhostSocketServer final : public ExportServer {
  public:
   VhostSocketServer(LinuxEventLoop& loop, ServerResources& resources,
                     const proto::LocalExport& state, Volume& volume, ClientGate& gate)
       : handoff_(resources.handoff),
+        keeper_(resources.keeper),
         state_(state),
         server_(loop, volume, gate, {state.name(), get_serial(state)}, resources.request_memory),
         listeners_(loop, resources.socket_group,
                    std::bind_front(&vhost_user::Server::accept_connection, &server_)) {
     state_.clear_clients();
+    server_.set_idle_handler(std::bind_front(&VhostSocketServer::keep_connection, this));
     for (SuspendedConnection& connection : handoff_.take_connections(state_)) {
       server_.resume_connection({std::move(connection.socket),
                                  std::move(connection.back_end_channel),
-                                 connection.session.client()});
+                                 connection.session.client(), connection.session.output()});
     }
   }
 
@@ -40,13 +42,7 @@ class VhostSocketServer final : public ExportServer {
     server_.close_connections();
   }
   void suspend_serving() override {
-    for (vhost_user::IdleConnection& connection : server_.copy_idle_connections()) {
-      proto::NbdSession session;
-      *session.mutable_export_state() = state_;
-      *session.mutable_client() = connection.client;
-      handoff_.add_connection({std::move(connection.socket), std::move(session),
-                               std::move(connection.back_end_channel)});
-    }
+    is_suspended_ = true;
     stop_serving();
   }
 
@@ -57,7 +53,24 @@ class VhostSocketServer final : public ExportServer {
                                                          : state.volume_id());
   }
 
+  Task keep_connection(vhost_user::IdleConnection idle) {
+    SuspendedConnection connection{std::move(idle.socket), {}, std::move(idle.back_end_channel)};
+    *connection.session.mutable_export_state() = state_;
+    *connection.session.mutable_client() = idle.client;
+    connection.session.set_output(std::move(idle.pending_reply));
+    const std::uint64_t connection_id = keeper_.add_connection(connection);
+    return [this, connection_id, connection = std::move(connection)]() mutable {
+      keeper_.remove_connection(connection_id);
+      // The keeper's child may have failed, or have received the same signal.
+      if (is_suspended_) {
+        handoff_.add_connection(std::move(connection));
+      }
+    };
+  }
+
   ConnectionHandoff& handoff_;
+  ConnectionKeeper& keeper_;
+  bool is_suspended_ = false;
   proto::LocalExport state_;
   vhost_user::Server server_;
   SocketListeners listeners_;

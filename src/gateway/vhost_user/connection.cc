@@ -8,13 +8,23 @@
 #include "io/descriptor_passing.h"
 
 namespace kobalt::vhost_user {
+namespace {
+
+std::string encode_reply(RequestType type, const std::string& payload) {
+  return encode_struct(
+             Header{type, kVersion | kReplyFlag, static_cast<std::uint32_t>(payload.size())}) +
+         payload;
+}
+
+}  // namespace
 
 Connection::Connection(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& identity,
-                       proto::ClientId client,
+                       proto::ClientId client, IdleHandler idle_handler,
                        absl::AnyInvocable<void(const Connection&)> close_handler)
     : DescriptorWatcher(loop.get_poller()),
       identity_(identity),
       client_(std::move(client)),
+      idle_handler_(std::move(idle_handler)),
       close_handler_(std::move(close_handler)),
       session_(loop, executor, identity) {
   expect_header();
@@ -25,16 +35,36 @@ bool Connection::is_peer_closed() const {
   return ::poll(&request, 1, 0) > 0;
 }
 
-std::optional<IdleConnection> Connection::copy_if_idle() const {
-  if (state_ != State::kHeader || missing_bytes_.size() != sizeof(header_) || !session_.is_idle()) {
-    return std::nullopt;
+Result<void> Connection::adopt_socket(FileDescriptor socket) {
+  return watch_descriptor(std::move(socket), EPOLLIN).map([this] { report_if_idle(); });
+}
+
+void Connection::report_if_idle() {
+  if (session_.is_idle()) {
+    report_idle({});
+  }
+}
+
+void Connection::report_idle(std::string pending_reply) {
+  if (!idle_handler_) {
+    return;
   }
   IdleConnection copy{FileDescriptor(::dup(get_descriptor())),
-                      FileDescriptor(::dup(session_.get_back_end_channel().get_number())), client_};
-  return copy.socket.is_open() ? std::optional(std::move(copy)) : std::nullopt;
+                      FileDescriptor(::dup(session_.get_back_end_channel().get_number())), client_,
+                      std::move(pending_reply)};
+  if (copy.socket.is_open()) {
+    idle_end_task_ = idle_handler_(std::move(copy));
+  }
+}
+
+void Connection::end_idle_period() {
+  if (idle_end_task_) {
+    std::exchange(idle_end_task_, nullptr)();
+  }
 }
 
 void Connection::handle_events(std::uint32_t /*events*/) {
+  end_idle_period();
   // While a request is being handled, the only events are a hang-up and an error.
   const Result<bool> is_complete = state_ == State::kHandling
                                        ? make_error(ErrorCode::kUnavailable, "closed")
@@ -44,6 +74,11 @@ void Connection::handle_events(std::uint32_t /*events*/) {
   } else if (*is_complete) {
     state_ = State::kHandling;
     set_events(0);
+    if (header_.type == RequestType::kGetQueueBase && !session_.has_memory_slots()) {
+      // The stop waits for running requests. If it is interrupted, the used ring still names them
+      // at the next start, which disregards the base. So the request's payload can be the reply.
+      report_idle(encode_reply(header_.type, request_.payload));
+    }
     session_.handle_request(header_.type, std::exchange(request_, {}),
                             std::bind_front(&Connection::finish_request, this));
   }
@@ -74,6 +109,7 @@ Result<bool> Connection::receive_missing_bytes() {
 }
 
 void Connection::finish_request(Result<Session::Reply> reply) {
+  end_idle_period();
   if (reply && !*reply && (header_.flags & kNeedReplyFlag) != 0) {
     *reply = Body{encode_struct(std::uint64_t{0})};
   }
@@ -81,12 +117,10 @@ void Connection::finish_request(Result<Session::Reply> reply) {
     if (!body) {
       return Result<void>();
     }
-    const Header header{header_.type, kVersion | kReplyFlag,
-                        static_cast<std::uint32_t>(body->payload.size())};
     std::vector<int> numbers(body->descriptors.size());
     std::ranges::transform(body->descriptors, numbers.begin(), &FileDescriptor::get_number);
     return send_with_descriptors(get_descriptor(),
-                                 to_byte_span(encode_struct(header) + body->payload), numbers);
+                                 to_byte_span(encode_reply(header_.type, body->payload)), numbers);
   });
   if (!sent) {
     close_connection(sent.error());
@@ -94,6 +128,7 @@ void Connection::finish_request(Result<Session::Reply> reply) {
   }
   expect_header();
   set_events(EPOLLIN);
+  report_if_idle();
 }
 
 void Connection::expect_header() {

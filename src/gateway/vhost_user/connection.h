@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <span>
+#include <string>
 
 #include "gateway/exports/export_state.pb.h"
 #include "gateway/vhost_user/session.h"
@@ -14,22 +16,26 @@ struct IdleConnection {
   /// May be closed.
   FileDescriptor back_end_channel;
   proto::ClientId client;
+  /// Answers the front end's request to stop a queue, if one is pending.
+  std::string pending_reply;
 };
+
+/// Gets duplicates of a connection's descriptors whenever it becomes idle. Its result runs before
+/// the connection is read, written or closed. May be empty.
+using IdleHandler = std::function<Task(IdleConnection)>;
 
 /// One front end's socket. It reads no request while another is being handled.
 class Connection final : private DescriptorWatcher {
  public:
   /// `close_handler` must destroy this object. The references outlive it.
   Connection(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& identity,
-             proto::ClientId client, absl::AnyInvocable<void(const Connection&)> close_handler);
+             proto::ClientId client, IdleHandler idle_handler,
+             absl::AnyInvocable<void(const Connection&)> close_handler);
+  ~Connection() override { end_idle_period(); }
 
-  Result<void> adopt_socket(FileDescriptor socket) {
-    return watch_descriptor(std::move(socket), EPOLLIN);
-  }
+  Result<void> adopt_socket(FileDescriptor socket);
 
   [[nodiscard]] bool is_peer_closed() const;
-  /// Duplicates the descriptors, unless the session is in use or a request is incomplete.
-  [[nodiscard]] std::optional<IdleConnection> copy_if_idle() const;
   Session& get_session() { return session_; }
 
  private:
@@ -41,10 +47,16 @@ class Connection final : private DescriptorWatcher {
   Result<bool> receive_missing_bytes();
   void finish_request(Result<Session::Reply> reply);
   void expect_header();
+  void report_if_idle();
+  void report_idle(std::string pending_reply);
+  void end_idle_period();
   void close_connection(const Error& error);
 
   const DiskIdentity& identity_;
   proto::ClientId client_;
+  IdleHandler idle_handler_;
+  /// The result of `idle_handler_`, while the connection is idle.
+  Task idle_end_task_;
   absl::AnyInvocable<void(const Connection&)> close_handler_;
   Session session_;
   State state_ = State::kHeader;

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "io/descriptor_passing.h"
+
 namespace kobalt::vhost_user {
 
 Server::Server(LinuxEventLoop& loop, Volume& volume, ClientGate& gate, DiskIdentity identity,
@@ -34,25 +36,21 @@ void Server::accept_connection(FileDescriptor socket, const proto::ClientId& cli
 }
 
 void Server::resume_connection(IdleConnection connection) {
+  if (!connection.pending_reply.empty() &&
+      !send_with_descriptors(connection.socket.get_number(), to_byte_span(connection.pending_reply),
+                             {})) {
+    return;
+  }
   add_connection(std::move(connection.socket), std::move(connection.back_end_channel),
                  connection.client);
 }
 
-std::vector<IdleConnection> Server::copy_idle_connections() const {
-  std::vector<IdleConnection> copies;
-  for (const Connection& connection : connections_) {
-    if (std::optional<IdleConnection> copy = connection.copy_if_idle()) {
-      copies.push_back(std::move(*copy));
-    }
-  }
-  return copies;
-}
-
 void Server::add_connection(FileDescriptor socket, FileDescriptor back_end_channel,
                             const proto::ClientId& client) {
-  connections_.emplace_back(loop_, executor_, identity_, client, [this](const Connection& closed) {
-    connections_.remove_if([&](const Connection& other) { return &other == &closed; });
-  });
+  connections_.emplace_back(
+      loop_, executor_, identity_, client, idle_handler_, [this](const Connection& closed) {
+        connections_.remove_if([&](const Connection& other) { return &other == &closed; });
+      });
   connections_.back().get_session().set_guest_handler(
       [this, client] { return volume_.is_read_only() || gate_.admit_guest(client); });
   connections_.back().get_session().set_back_end_channel(std::move(back_end_channel));

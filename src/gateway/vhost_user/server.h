@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <list>
-#include <vector>
 
 #include "gateway/exports/export_server.h"
 #include "gateway/vhost_user/connection.h"
@@ -24,7 +23,8 @@ class Server {
   void accept_connection(FileDescriptor socket, const proto::ClientId& client);
   /// Continues a connection that the gate has admitted in an earlier process.
   void resume_connection(IdleConnection connection);
-  [[nodiscard]] std::vector<IdleConnection> copy_idle_connections() const;
+  /// Applies to later connections.
+  void set_idle_handler(IdleHandler handler) { idle_handler_ = std::move(handler); }
   /// Running requests get no completion, so a front end repeats them when it has reconnected.
   void close_connections() { connections_.clear(); }
 
@@ -39,6 +39,7 @@ class Server {
   ClientGate& gate_;
   DiskIdentity identity_;
   Executor executor_;
+  IdleHandler idle_handler_;
   std::list<Connection> connections_;
 };
 

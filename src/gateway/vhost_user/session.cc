@@ -209,11 +209,6 @@ void Session::report_size() {
   }
 }
 
-bool Session::is_idle() const {
-  return !has_memory_slots_ && !is_starting_ &&
-         std::ranges::none_of(queues_, [](const auto& entry) { return entry.second.is_started(); });
-}
-
 bool Session::is_recovering() const {
   return std::ranges::any_of(queues_, [this](const auto& entry) {
     const QueueService& queue = entry.second;

@@ -25,9 +25,11 @@ class Session {
   /// session. The session cannot continue after an error.
   void handle_request(RequestType type, Body request, Callback<Reply> callback);
 
-  /// Whether the device is stopped, and the front end will send all of its settings with the next
-  /// start. A new session that has the same back-end channel can then replace this one.
-  [[nodiscard]] bool is_idle() const;
+  /// Whether the device is stopped or stopping, and the front end will send all of its settings
+  /// with the next start. A new session that has the same back-end channel can then replace this
+  /// one.
+  [[nodiscard]] bool is_idle() const { return !has_memory_slots_ && !is_starting_; }
+  [[nodiscard]] bool has_memory_slots() const { return has_memory_slots_; }
   [[nodiscard]] const FileDescriptor& get_back_end_channel() const { return back_end_channel_; }
   void set_back_end_channel(FileDescriptor channel) { back_end_channel_ = std::move(channel); }
 
