@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/fork_guard.h"
+
 namespace kobalt {
 namespace {
 
@@ -74,6 +76,7 @@ void ClusterRuntime::update_files(
   loop_->run_in_background(
       [outcome, update = std::move(update), config = config_,
        role = get_credential().role]() mutable {
+        const ForkGuard guard;
         const CredentialDirectory directory(config);
         *outcome = {update(directory), directory.load_credential(role),
                     load_learned_monitors(config).value_or(MonitorSet())};

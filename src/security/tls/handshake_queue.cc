@@ -3,6 +3,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/fork_guard.h"
+
 namespace kobalt {
 namespace {
 
@@ -68,6 +70,7 @@ void HandshakeQueue::start_batch() {
   ++running_batch_count_;
   loop_.run_in_background(
       [jobs] {
+        const ForkGuard guard;
         for (Job& job : *jobs) {
           job.result = std::exchange(job.handshake, nullptr)->run_step(job.input);
         }
