@@ -20,8 +20,15 @@ void Server::accept_connection(std::unique_ptr<Stream> stream, const proto::Clie
                                AcknowledgementCheck is_output_acknowledged) {
   // The socket of a closed connection may still hold unread writes, which must not start after the
   // writes of its replacement.
-  remove_connections_if(
-      [](const Connection& other) { return other.get_stream().is_peer_closed(); });
+  remove_connections_if([](const Connection& other) {
+    return (other.is_tcp() || !other.is_admitted()) && other.get_stream().is_peer_closed();
+  });
+  // These are read to their end, which may be NBD_CMD_DISC.
+  for (Connection& other : connections_) {
+    if (!other.is_tcp()) {
+      other.abandon_if_closed();
+    }
+  }
   if (Connection* connection =
           add_connection(std::move(stream), client, std::move(is_output_acknowledged))) {
     connection->start_handshake();

@@ -410,6 +410,19 @@ TEST_F(NbdServerTest, DropsUnreadWriteOfClosedConnectionButReadsItsDisconnect) {
   EXPECT_EQ(gate.connection_count, 1);
 }
 
+TEST_F(NbdServerTest, ReadsTheDisconnectOfAConnectionThatWasReplaced) {
+  TestClient& first = open_session();
+  first.is_closed = true;
+  open_session().send_write(0, std::string(kSectorBytes, 'b'));
+  volume.complete_all();
+
+  first.send_write(0, std::string(kSectorBytes, 'a'));
+  first.send_request({.command = Command::kDisconnect});
+  volume.complete_all();
+  EXPECT_EQ(volume.contents[0], 'b');
+  EXPECT_EQ(gate.connection_count, 1);
+}
+
 TEST_F(NbdServerTest, HoldsWriteBehindRunningWriteOfConnectionWhoseCloseIsUnread) {
   TestClient& first = open_session();
   TestClient& second = open_session();
@@ -488,7 +501,7 @@ TEST_F(NbdServerTest, StartsNoRequestWhileOrphansHoldTheVolumesMemory) {
   for (std::size_t index = 0; index <= kOrphanCount; ++index) {
     TestClient& client = open_session();
     client.send_request({.size_bytes = kMaxIoBytes});
-    client.is_closed = true;
+    client.is_closed = index < kOrphanCount;
   }
   EXPECT_EQ(volume.pending_operations.size(), kOrphanCount);
   volume.complete_newest();
