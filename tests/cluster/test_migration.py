@@ -2,6 +2,7 @@
 
 import errno
 import os
+import select
 import socket
 import time
 
@@ -245,6 +246,23 @@ def test_tcp_client_writes_after_each_handover(tcp_migration, is_structured):
     cluster.resume_processes("gateway-1")
     assert is_completed(source, cookie, TIMEOUT_SECONDS)
     assert read_range(destination, 0, BLOCK_BYTES) == NEW_BLOCK
+
+
+def test_tcp_client_with_unread_replies_keeps_its_connection_across_handovers(tcp_migration):
+    _, *uris = tcp_migration
+    source, destination = (connect_nbd(uri) for uri in uris)
+    source_socket = source.aio_get_fd()
+    write_range(source, 0, OLD_BLOCK * (VOLUME_BYTES // BLOCK_BYTES))
+    buffer = bytearray(VOLUME_BYTES)
+    read_cookie = source.aio_pread(buffer, 0)
+    # The reply exceeds the sockets' buffers, and nothing reads it until the last line.
+    assert select.select([source_socket], [], [], TIMEOUT_SECONDS)[0]
+    read_range(destination, 0, BLOCK_BYTES)
+    write_cookie = start_write(source, 0, NEW_BLOCK)
+    deadline = time.monotonic() + 2 * STALL_SECONDS
+    while time.monotonic() < deadline:
+        read_range(destination, 0, BLOCK_BYTES)
+    assert all(is_completed(source, each, TIMEOUT_SECONDS) for each in (read_cookie, write_cookie))
 
 
 def test_fence_of_an_interrupted_write_survives_a_restart(migration):

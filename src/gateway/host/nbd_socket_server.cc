@@ -1,6 +1,8 @@
 #include "gateway/host/nbd_socket_server.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/ioctl.h>
 
 #include <utility>
@@ -8,18 +10,33 @@
 namespace kobalt {
 namespace {
 
-/// Returns an empty check for a client on a Unix socket, whose close is visible at once.
-nbd::AcknowledgementCheck make_acknowledgement_check(const SocketStream& stream,
-                                                     const proto::ClientId& client) {
+tcp_info read_tcp_info(int socket) {
+  tcp_info info{};
+  socklen_t size_bytes = sizeof(info);
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size_bytes);
+  return info;
+}
+
+nbd::OutputProgress read_output_progress(const SocketStream& stream) {
+  const int socket = stream.get_descriptor();
+  // Repeats until no acknowledgement has arrived between the calls.
+  while (true) {
+    const std::uint64_t acknowledged_bytes = read_tcp_info(socket).tcpi_bytes_acked;
+    int unacknowledged_bytes = 0;
+    ::ioctl(socket, SIOCOUTQ, &unacknowledged_bytes);
+    if (const tcp_info info = read_tcp_info(socket); info.tcpi_bytes_acked == acknowledged_bytes) {
+      return {acknowledged_bytes + unacknowledged_bytes - info.tcpi_notsent_bytes,
+              acknowledged_bytes, info.tcpi_notsent_bytes > 0 || stream.get_queued_bytes() > 0};
+    }
+  }
+}
+
+/// Returns an empty query for a client on a Unix socket, whose close is visible at once.
+nbd::OutputQuery make_output_query(const SocketStream& stream, const proto::ClientId& client) {
   if (client.has_process()) {
     return {};
   }
-  return [&stream] {
-    int unacknowledged_bytes = 0;
-    return stream.get_queued_bytes() == 0 &&
-           ::ioctl(stream.get_descriptor(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
-           unacknowledged_bytes == 0;
-  };
+  return [&stream] { return read_output_progress(stream); };
 }
 
 }  // namespace
@@ -36,14 +53,14 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
       listeners_(loop, resources.socket_group,
                  [this](FileDescriptor socket, const proto::ClientId& client) {
                    auto stream = make_stream(std::move(socket));
-                   auto check = make_acknowledgement_check(*stream, client);
-                   server_.accept_connection(std::move(stream), client, std::move(check));
+                   auto query = make_output_query(*stream, client);
+                   server_.accept_connection(std::move(stream), client, std::move(query));
                  }) {
   state_.clear_clients();
   for (SuspendedConnection& connection : handoff_.take_connections(state_)) {
     auto stream = make_stream(std::move(connection.socket));
-    auto check = make_acknowledgement_check(*stream, connection.session.client());
-    server_.resume_connection(std::move(stream), connection.session, std::move(check));
+    auto query = make_output_query(*stream, connection.session.client());
+    server_.resume_connection(std::move(stream), connection.session, std::move(query));
   }
 }
 

@@ -22,8 +22,8 @@ std::size_t get_reply_cost_bytes(const Result<GuestReply>& reply) {
 }  // namespace
 
 Connection::Connection(EventLoop& loop, std::unique_ptr<Stream> stream, proto::ClientId client,
-                       AcknowledgementCheck is_output_acknowledged, ExportDescription description,
-                       Executor& executor, ConnectionOwner& owner)
+                       OutputQuery query_output, ExportDescription description, Executor& executor,
+                       ConnectionOwner& owner)
     : stream_(std::move(stream)),
       client_(std::move(client)),
       description_(std::move(description)),
@@ -31,7 +31,7 @@ Connection::Connection(EventLoop& loop, std::unique_ptr<Stream> stream, proto::C
       owner_(owner),
       handshake_timer_(loop),
       writer_(*stream_, features_),
-      probe_(std::move(is_output_acknowledged)),
+      probe_(std::move(query_output)),
       memory_timer_(loop),
       stall_timer_(loop) {
   stream_->set_handler(*this);
@@ -286,8 +286,7 @@ bool Connection::charge_request() {
   // A write that another connection repeats after this one could revert it.
   const bool must_wait = block_request.is_mutation() && !has_repeated_requests() &&
                          (is_resuming_ || owner_.has_repeated_requests());
-  // Further replies could keep the output of a probe unacknowledged indefinitely.
-  if (must_wait || probe_.poll_pending() || owner_.has_draining_connection() ||
+  if (must_wait || owner_.has_draining_connection() ||
       !executor_.get_memory().try_charge(cost_bytes)) {
     memory_timer_.schedule_retry([this] { resume_input(); });
     return false;

@@ -55,8 +55,8 @@ class Connection final : private StreamHandler, private RequestSource {
  public:
   /// `executor` and `owner` outlive this object. Call start_handshake or resume_session next.
   Connection(EventLoop& loop, std::unique_ptr<Stream> stream, proto::ClientId client,
-             AcknowledgementCheck is_output_acknowledged, ExportDescription description,
-             Executor& executor, ConnectionOwner& owner);
+             OutputQuery query_output, ExportDescription description, Executor& executor,
+             ConnectionOwner& owner);
   ~Connection() override;
 
   void start_handshake();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <utility>
 
@@ -8,46 +9,54 @@
 
 namespace kobalt::nbd {
 
-/// Returns whether the peer of a TCP connection has acknowledged every byte that was sent to it.
-using AcknowledgementCheck = std::function<bool()>;
+/// The counts of a TCP connection's output have the same, arbitrary origin.
+struct OutputProgress {
+  std::uint64_t transmitted_bytes = 0;
+  std::uint64_t acknowledged_bytes = 0;
+  bool has_untransmitted_bytes = false;
+};
+using OutputQuery = std::function<OutputProgress()>;
 
 /// Confirms that a TCP client still has its connection open after an attachment has started.
 ///
 /// TCP delivers a close only after the client's unsent data, and cannot tell it from a shutdown of
-/// the sending side. So the probe sends one byte of the next reply early. An open socket
-/// acknowledges that byte, and a closed one resets the connection.
+/// the sending side. So the probe watches the next byte that is transmitted, and if none is waiting
+/// sends one of the next reply early. An open socket acknowledges that byte, and a closed one
+/// resets the connection.
 class LivenessProbe {
  public:
   enum class Outcome { kConfirmed, kPending, kExhausted };
 
-  /// Without `is_output_acknowledged`, every generation counts as confirmed.
-  explicit LivenessProbe(AcknowledgementCheck is_output_acknowledged)
-      : is_output_acknowledged_(std::move(is_output_acknowledged)) {}
+  /// Without `query_output`, every generation counts as confirmed.
+  explicit LivenessProbe(OutputQuery query_output) : query_output_(std::move(query_output)) {}
 
-  [[nodiscard]] bool is_enabled() const { return is_output_acknowledged_ != nullptr; }
+  [[nodiscard]] bool is_enabled() const { return query_output_ != nullptr; }
   void mark_confirmed(Generation generation) { generation_ = generation; }
 
   /// Returns whether the last probe is still unacknowledged.
   bool poll_pending() {
-    is_pending_ = is_pending_ && !is_output_acknowledged_();
+    is_pending_ = is_pending_ && query_output_().acknowledged_bytes <= probe_offset_bytes_;
     return is_pending_;
   }
 
   /// Sends one probe per generation. Returns kExhausted if `writer` cannot send one.
   Outcome confirm_generation(Generation generation, ReplyWriter& writer) {
     if (is_enabled() && generation != generation_) {
-      if (!writer.send_prefix_byte()) {
+      const OutputProgress progress = query_output_();
+      if (!progress.has_untransmitted_bytes && !writer.send_prefix_byte()) {
         return Outcome::kExhausted;
       }
       generation_ = generation;
+      probe_offset_bytes_ = progress.transmitted_bytes;
       is_pending_ = true;
     }
     return poll_pending() ? Outcome::kPending : Outcome::kConfirmed;
   }
 
  private:
-  AcknowledgementCheck is_output_acknowledged_;
+  OutputQuery query_output_;
   Generation generation_ = 0;
+  std::uint64_t probe_offset_bytes_ = 0;
   bool is_pending_ = false;
 };
 

@@ -17,7 +17,7 @@ Server::Server(EventLoop& loop, Volume& volume, ClientGate& gate, std::string vo
       connection_memory_(loop, connection_memory) {}
 
 void Server::accept_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
-                               AcknowledgementCheck is_output_acknowledged) {
+                               OutputQuery query_output) {
   // The socket of a closed connection may still hold unread writes, which must not start after the
   // writes of its replacement.
   remove_connections_if([](const Connection& other) {
@@ -29,19 +29,18 @@ void Server::accept_connection(std::unique_ptr<Stream> stream, const proto::Clie
       other.abandon_if_closed();
     }
   }
-  if (Connection* connection =
-          add_connection(std::move(stream), client, std::move(is_output_acknowledged))) {
+  if (Connection* connection = add_connection(std::move(stream), client, std::move(query_output))) {
     connection->start_handshake();
   }
 }
 
 void Server::resume_connection(std::unique_ptr<Stream> stream, const proto::NbdSession& session,
-                               AcknowledgementCheck is_output_acknowledged) {
+                               OutputQuery query_output) {
   if (stream->is_peer_closed()) {
     return;
   }
   if (Connection* connection =
-          add_connection(std::move(stream), session.client(), std::move(is_output_acknowledged))) {
+          add_connection(std::move(stream), session.client(), std::move(query_output))) {
     connection->resume_session(session);
   }
 }
@@ -58,7 +57,7 @@ void Server::suspend_connections() {
 }
 
 Connection* Server::add_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
-                                   AcknowledgementCheck is_output_acknowledged) {
+                                   OutputQuery query_output) {
   // NBD states the size only in the handshake, so a client sees a resize when it connects again.
   ExportDescription description{volume_name_, volume_.get_size_bytes(), volume_.is_read_only()};
   if (!client.has_process()) {
@@ -72,9 +71,8 @@ Connection* Server::add_connection(std::unique_ptr<Stream> stream, const proto::
     return nullptr;
   }
   ConnectionOwner& owner = *this;
-  return &connections_.emplace_back(loop_, std::move(stream), client,
-                                    std::move(is_output_acknowledged), std::move(description),
-                                    executor_, owner);
+  return &connections_.emplace_back(loop_, std::move(stream), client, std::move(query_output),
+                                    std::move(description), executor_, owner);
 }
 
 void Server::remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate) {

@@ -31,12 +31,12 @@ class Server final : private ConnectionOwner {
   Server(EventLoop& loop, Volume& volume, ClientGate& gate, std::string volume_name,
          MemoryPool& request_memory, MemoryPool& connection_memory);
 
-  /// `is_output_acknowledged` is for a TCP connection. See LivenessProbe.
+  /// `query_output` is for a TCP connection. See LivenessProbe.
   void accept_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
-                         AcknowledgementCheck is_output_acknowledged = {});
+                         OutputQuery query_output = {});
   /// Continues a session that the gate has admitted in an earlier process.
   void resume_connection(std::unique_ptr<Stream> stream, const proto::NbdSession& session,
-                         AcknowledgementCheck is_output_acknowledged = {});
+                         OutputQuery query_output = {});
   /// Sets the export names of which a new TCP client must know one.
   void set_tcp_names(std::vector<std::string> names) { tcp_names_ = std::move(names); }
 
@@ -58,7 +58,7 @@ class Server final : private ConnectionOwner {
   void remove_connection(const Connection& connection) override;
   /// Returns null if a limit is reached.
   Connection* add_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
-                             AcknowledgementCheck is_output_acknowledged);
+                             OutputQuery query_output);
   void remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate);
   void limit_tcp_handshakes();
 
