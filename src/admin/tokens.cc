@@ -4,11 +4,20 @@
 
 #include "config/text_file.h"
 #include "protocol/messages/access_methods.h"
-#include "protocol/messages/dashboard_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "security/http_token.h"
 
 namespace kobalt {
+namespace {
+
+/// Fails on an erased etcd, whose recovery would restore the tokens that seem absent.
+Result<void> check_catalog_known(Session& session) {
+  proto::ListVolumesRequest request;
+  request.set_max_count(1);
+  return session.call_monitor(kListVolumes, request).map(kIgnoreReply);
+}
+
+}  // namespace
 
 Result<std::string> create_token(Session& session, const std::string& name, bool is_read_only) {
   std::string token = generate_http_token();
@@ -21,19 +30,23 @@ Result<std::string> create_token(Session& session, const std::string& name, bool
   });
 }
 
+Result<proto::TokenList> list_tokens(Session& session) {
+  return session.call_monitor(kListTokens, {}).and_then([&](const proto::TokenList& list) {
+    return (list.tokens().empty() ? check_catalog_known(session) : Result<void>()).map([&] {
+      return list;
+    });
+  });
+}
+
 Result<void> revoke_token(Session& session, const std::string& name) {
   return session.call_monitor(kListTokens, {})
       .and_then([&](const proto::TokenList& list) -> Result<void> {
         const auto token = std::ranges::find(list.tokens(), name, &proto::TokenRecord::name);
         if (token == list.tokens().end()) {
-          // This query fails on an erased etcd, whose recovery would restore the token.
-          proto::ListVolumesRequest request;
-          request.set_max_count(1);
-          return session.call_monitor(kListVolumes, request)
-              .and_then([&](const auto& /*page*/) -> Result<void> {
-                return make_error(ErrorCode::kNotFound,
-                                  "token '{}' does not exist; see `kobalt token list`", name);
-              });
+          return check_catalog_known(session).and_then([&]() -> Result<void> {
+            return make_error(ErrorCode::kNotFound,
+                              "token '{}' does not exist; see `kobalt token list`", name);
+          });
         }
         return session.call_monitor(kRevokeToken, *token).map(kIgnoreReply);
       });

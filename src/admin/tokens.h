@@ -4,12 +4,15 @@
 #include <vector>
 
 #include "admin/session.h"
+#include "protocol/messages/dashboard_methods.h"
 
 namespace kobalt {
 
 /// Returns the new token, which cannot be retrieved later.
 Result<std::string> create_token(Session& session, const std::string& name, bool is_read_only);
 Result<void> revoke_token(Session& session, const std::string& name);
+
+Result<proto::TokenList> list_tokens(Session& session);
 
 struct ApiLocation {
   /// Of the monitors that answer and serve the API.

@@ -46,6 +46,13 @@ void print_outcome(bool is_json, const Json& value, std::string_view text) {
   is_json ? print_json(value) : write_text(get_result_stream(), escape_text(text) + '\n');
 }
 
+void print_lines(const std::string& text) {
+  const std::vector<std::string> lines = absl::StrSplit(text, '\n');
+  for (const std::string& line : lines) {
+    write_text(get_result_stream(), escape_text(line) + '\n');
+  }
+}
+
 void print_error(bool is_json, const Error& error) {
   if (is_json && !has_printed_json) {
     print_json(convert_to_json(error));

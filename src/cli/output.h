@@ -23,6 +23,9 @@ void print_json(const Json& value);
 /// Reports a command's success, as `value` or as the line `text`.
 void print_outcome(bool is_json, const Json& value, std::string_view text);
 
+/// Prints `text`, in which only line breaks stay unescaped.
+void print_lines(const std::string& text);
+
 /// Reports a command's failure on standard error. With `is_json` it also prints the error's JSON
 /// form, unless the command has printed a result: standard output holds one document.
 void print_error(bool is_json, const Error& error);

@@ -2,7 +2,6 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/session_action.h"
-#include "protocol/messages/dashboard_methods.h"
 
 namespace kobalt {
 namespace {
@@ -41,7 +40,7 @@ Result<void> run_revoke(Session& session, const GlobalOptions& global,
 }
 
 Result<void> run_list(Session& session, const GlobalOptions& global) {
-  return session.call_monitor(kListTokens, {}).map([&](const proto::TokenList& list) {
+  return list_tokens(session).map([&](const proto::TokenList& list) {
     Json json = Json::array();
     std::vector<TableRow> rows{{"NAME", "ACCESS"}};
     for (const proto::TokenRecord& token : list.tokens()) {

@@ -189,6 +189,7 @@ SimulatedDisk::Image SimulatedDisk::take_flushed_snapshot() const {
 }
 
 void SimulatedDisk::restore_snapshot(Image image) {
+  ++counters_.restoration_count;
   blocks_ = std::move(image);
   cached_writes_.clear();
 }

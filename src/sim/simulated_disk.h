@@ -68,6 +68,7 @@ struct DiskCounters {
   /// Dropped or misdirected.
   std::uint64_t lost_write_count = 0;
   std::uint64_t flipped_bit_count = 0;
+  std::uint64_t restoration_count = 0;
 };
 
 /// A sparse disk with a volatile write cache. Its contents outlive the processes that open it.

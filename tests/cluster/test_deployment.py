@@ -250,8 +250,9 @@ def test_join_replaces_dead_monitors_and_keeps_the_catalog(deployment):
     config_path = deployment.directory / "admin" / "kobalt.toml"
     creation = deployment.run_kobalt("admin", "volume", "create", "early", "--size=8M", check=False)
     assert "no servers yet" in creation.stderr
-    revocation = deployment.run_kobalt("admin", "token", "revoke", "panel", check=False)
-    assert "or etcd was erased" in revocation.stderr
+    for command in (("revoke", "panel"), ("list",)):
+        refusal = deployment.run_kobalt("admin", "token", *command, check=False)
+        assert "or etcd was erased" in refusal.stderr
     deployment.start_server(1)
     wait_until(lambda: deployment.query_json("server", "list"), "the server registers")
     expected_names = []

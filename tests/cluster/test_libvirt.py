@@ -51,7 +51,7 @@ def site(start_cluster, protocol, short_tmp_path, tmp_path):
                 <serial type="file"><source path="{console.path}" append="on"/></serial>
               </devices>
             </domain>""")
-        host.run_script(f"virsh define {tmp_path}/domain.xml; virsh start vm-1")
+        host.run_script(f"virsh define --validate {tmp_path}/domain.xml; virsh start vm-1")
         console.wait_for_rounds()
         yield console, host, lambda: Hypervisor(cluster, short_tmp_path, "host-2", stack)
 

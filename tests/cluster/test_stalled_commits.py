@@ -43,11 +43,14 @@ def test_snapshot_is_not_confirmed_before_its_commit(start_cluster):
 
 
 def test_failed_group_does_not_blame_a_holder_that_renews_its_lease(start_cluster):
-    cluster = start_cluster(servers=6, disks=1, partitions=1, rebuild_delay="10m")
+    cluster = start_cluster(servers=6, disks=1, partitions=1, gateways=2, rebuild_delay="10m")
     for name in ("root", "data"):
         cluster.create_and_attach_volume(MIB, name)
     cluster.kill_processes("gateway-1", *cluster.locate_replicas(0, "root")[:2])
-    cluster.start_processes("gateway-1")
+    # After a takeover, the holder starts no new layer until it has reconciled every chunk.
+    for name in ("root", "data"):
+        cluster.run_kobalt("volume", "detach", name, "--gateway", "gateway-1", "--force")
+        cluster.attach_volume(name, "--gateway", "gateway-2")
     error = cluster.run_refused("snapshot", "create", "root@first", "data@first")
     assert "the snapshots failed" in error
     assert "did not answer" not in error

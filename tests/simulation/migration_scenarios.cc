@@ -1,6 +1,7 @@
 // Scenarios in which two gateways share a volume through handovers.
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "protocol/messages/monitor_methods.h"
 #include "simulation/fault_schedule.h"
@@ -255,6 +256,7 @@ void migrate_under_faults(Scheduler& scheduler) {
   Random& random = scheduler.get_random();
   Migration migration(scheduler, generate_parameters(random));
   Simulation& simulation = migration.get_simulation();
+  std::set<Side> detached_sides;
   {
     const FaultSchedule schedule(simulation, DamageLimit::kOneServer);
     for (std::uint64_t count = random.generate_between(20, 100); count > 0; --count) {
@@ -264,6 +266,7 @@ void migrate_under_faults(Scheduler& scheduler) {
       migration.enqueue_operations(side, random.choose_value({0.0, 0.5}));
       if (const auto guest = migration.find_guest(side); guest && random.generate_bool(0.03)) {
         guest->detach_volume();
+        detached_sides.insert(side);
       }
       if (random.generate_bool(0.05)) {
         migration.grow_volume();
@@ -281,7 +284,7 @@ void migrate_under_faults(Scheduler& scheduler) {
              migration.start_guest(side, proto::ATTACH_HANDOVER);
              const auto guest = migration.find_guest(side);
              const std::string& name = migration.get_node(side).get_host();
-             if (guest && guest->is_idle() && name != info.holder() && name != info.standby()) {
+             if (guest && guest->is_idle() && name != info.holder() && name != info.standby() && detached_sides.contains(side)) {
                guest->detach_volume();
                return false;
              }

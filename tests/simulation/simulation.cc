@@ -50,6 +50,17 @@ bool is_merely_full(const proto::ClusterStatus& status) {
          });
 }
 
+bool has_had_disk_fault(Cluster& cluster, ServerId server_id) {
+  const auto has_had_fault = [](const SimulatedDisk& disk) {
+    const DiskCounters& counters = disk.get_counters();
+    return disk.get_disruption_time() > Duration::zero() ||
+           counters.lost_write_count + counters.flipped_bit_count + counters.restoration_count > 0;
+  };
+  return std::ranges::any_of(cluster.get_servers(), [&](ServerNode& server) {
+    return server.get_server_id() == server_id && std::ranges::any_of(server.get_disks(), has_had_fault);
+  });
+}
+
 /// Does what the status advises for a disk that has had a fault, and that is not being drained.
 void accept_unreliable_disks(Cluster& cluster) {
   const auto accept_disks = [&cluster](const Result<proto::ListDisksReply>& reply) {
@@ -57,7 +68,7 @@ void accept_unreliable_disks(Cluster& cluster) {
       return;
     }
     for (const proto::ListedDisk& disk : reply->disks()) {
-      if (disk.state() == proto::DISK_STATE_UP && !disk.report().defect().empty()) {
+      if (disk.state() == proto::DISK_STATE_UP && !disk.report().defect().empty() && has_had_disk_fault(cluster, disk.server_id())) {
         proto::SetDiskGoalRequest request;
         request.set_disk_id(disk.report().disk_id());
         request.set_goal(proto::DISK_GOAL_USE);
