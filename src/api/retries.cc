@@ -47,7 +47,7 @@ Result<bool> has_token(const ApiCall& call, std::uint64_t token) {
 
 std::uint64_t derive_stage_token(const ApiCall& call, std::string_view stage) {
   const std::string identity = fmt::format("{} {}", derive_request_token(call), stage);
-  return compute_content_hash(to_byte_span(identity)) | 1U;
+  return compute_content_hash(to_byte_span(identity)) | kStageTokenMask;
 }
 
 Result<void> record_stage(const ApiCall& call, std::string_view stage) {

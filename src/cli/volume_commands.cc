@@ -99,7 +99,9 @@ Result<void> run_info(Session& session, const GlobalOptions& global, const Volum
   if (options.is_libvirt) {
     return session.fetch_volume(options.name)
         .and_then(format_libvirt_disk)
-        .map([&](const std::string& xml) { global.is_json ? print_json({{"xml", xml}}) : print_lines(xml); });
+        .map([&](const std::string& xml) {
+          global.is_json ? print_json({{"xml", xml}}) : print_lines(xml);
+        });
   }
   return fetch_volume_with_usage(session, options.name).map([&](const proto::VolumeInfo& volume) {
     global.is_json ? print_json(convert_to_json(volume)) : print_volume(volume);

@@ -284,7 +284,8 @@ void migrate_under_faults(Scheduler& scheduler) {
              migration.start_guest(side, proto::ATTACH_HANDOVER);
              const auto guest = migration.find_guest(side);
              const std::string& name = migration.get_node(side).get_host();
-             if (guest && guest->is_idle() && name != info.holder() && name != info.standby() && detached_sides.contains(side)) {
+             if (guest && guest->is_idle() && name != info.holder() && name != info.standby() &&
+                 detached_sides.contains(side)) {
                guest->detach_volume();
                return false;
              }

@@ -57,7 +57,8 @@ bool has_had_disk_fault(Cluster& cluster, ServerId server_id) {
            counters.lost_write_count + counters.flipped_bit_count + counters.restoration_count > 0;
   };
   return std::ranges::any_of(cluster.get_servers(), [&](ServerNode& server) {
-    return server.get_server_id() == server_id && std::ranges::any_of(server.get_disks(), has_had_fault);
+    return server.get_server_id() == server_id &&
+           std::ranges::any_of(server.get_disks(), has_had_fault);
   });
 }
 
@@ -68,7 +69,8 @@ void accept_unreliable_disks(Cluster& cluster) {
       return;
     }
     for (const proto::ListedDisk& disk : reply->disks()) {
-      if (disk.state() == proto::DISK_STATE_UP && !disk.report().defect().empty() && has_had_disk_fault(cluster, disk.server_id())) {
+      if (disk.state() == proto::DISK_STATE_UP && !disk.report().defect().empty() &&
+          has_had_disk_fault(cluster, disk.server_id())) {
         proto::SetDiskGoalRequest request;
         request.set_disk_id(disk.report().disk_id());
         request.set_goal(proto::DISK_GOAL_USE);

@@ -2,14 +2,25 @@
 
 #include <algorithm>
 
+#include "protocol/messages/access_methods.h"
+
 namespace kobalt {
+namespace {
+
+std::size_t count_commands(std::uint64_t token) {
+  return (token & kStageTokenMask) == kStageTokenMask ? 0 : 1;
+}
+
+}  // namespace
 
 void CommandJournal::add_command(std::uint64_t token, std::uint64_t sequence) {
   if (token != 0 && tokens_.insert(token).second) {
     commands_.push_back({token, sequence});
     ++end_position_;
+    command_count_ += count_commands(token);
   }
-  if (commands_.size() > kCapacity) {
+  while (command_count_ > kCapacity || commands_.size() > kMaxTokenCount) {
+    command_count_ -= count_commands(commands_.front().token);
     forgotten_sequence_ = std::max(forgotten_sequence_, commands_.front().sequence);
     tokens_.erase(commands_.front().token);
     commands_.pop_front();
@@ -22,10 +33,12 @@ void CommandJournal::apply_change(const proto::StateChange& change) {
     add_command(token, change.sequence());
   }
   for (const proto::OlderCommand& command : change.older_commands()) {
-    if (commands_.size() == kCapacity) {
+    if (command_count_ + count_commands(command.token()) > kCapacity ||
+        commands_.size() == kMaxTokenCount) {
       forgotten_sequence_ = std::max(forgotten_sequence_, command.sequence());
     } else if (tokens_.insert(command.token()).second) {
       commands_.push_front({command.token(), command.sequence()});
+      command_count_ += count_commands(command.token());
     }
   }
 }
@@ -46,7 +59,7 @@ std::optional<std::uint64_t> CommandJournal::write_older_commands(proto::StateCh
 
 void CommandJournal::write_snapshot(proto::StateChange& snapshot, bool has_sequences) const {
   if (has_sequences) {
-    write_older_commands(snapshot, end_position_, kCapacity);
+    write_older_commands(snapshot, end_position_, kMaxTokenCount);
     return;
   }
   for (const Command& command : commands_) {

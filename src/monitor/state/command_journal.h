@@ -14,6 +14,9 @@ namespace kobalt {
 class CommandJournal {
  public:
   static constexpr std::size_t kCapacity = std::size_t{1} << 17;
+  /// Includes the tokens of stages, which do not count towards kCapacity. An API request records at
+  /// most seven.
+  static constexpr std::size_t kMaxTokenCount = 8 * kCapacity;
 
   [[nodiscard]] bool has_token(std::uint64_t token) const { return tokens_.contains(token); }
   /// Every command with a higher sequence is in the journal.
@@ -42,9 +45,11 @@ class CommandJournal {
   /// The oldest first.
   std::deque<Command> commands_;
   absl::flat_hash_set<std::uint64_t> tokens_;
+  /// Without the stages.
+  std::size_t command_count_ = 0;
   std::uint64_t forgotten_sequence_ = 0;
   /// Leaves room for the older commands of a checkpoint.
-  std::uint64_t end_position_ = kCapacity;
+  std::uint64_t end_position_ = kMaxTokenCount;
 };
 
 }  // namespace kobalt

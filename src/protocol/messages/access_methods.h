@@ -7,6 +7,9 @@
 
 namespace kobalt {
 
+/// The bits that are set in a token which records a stage of a command, and not a command.
+inline constexpr std::uint64_t kStageTokenMask = std::uint64_t{0xFF} << 56U;
+
 // Methods of the leading monitor.
 
 /// Lets a restricted gateway attach a volume or a snapshot once, in the request's mode. The permit
