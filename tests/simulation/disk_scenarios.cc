@@ -297,9 +297,8 @@ Parameters generate_unreadable_move_parameters(Scheduler& scheduler) {
   return parameters;
 }
 
-/// Makes all guest data on the disk of the only partition unreadable, and drains that disk. Returns
-/// its index.
-std::size_t drain_unreadable_disk(Simulation& simulation, ServerNode& server) {
+/// Makes all guest data on the disk of the only partition unreadable. Returns that disk's index.
+std::size_t make_data_unreadable(Simulation& simulation, ServerNode& server) {
   const std::size_t index = server.find_context()->partitions.get_disk(0).get_index();
   SimulatedDisk& disk = server.get_disks()[index];
   simulation.workload.get_statistics().is_corruption_possible = true;
@@ -309,6 +308,11 @@ std::size_t drain_unreadable_disk(Simulation& simulation, ServerNode& server) {
     return block != image.end() && !block->second.visible.empty() &&
            VolumeChecker::is_payload(block->second.visible.get_span());
   };
+  return index;
+}
+
+std::size_t drain_unreadable_disk(Simulation& simulation, ServerNode& server) {
+  const std::size_t index = make_data_unreadable(simulation, server);
   set_disk_goal(simulation, server, index, proto::DISK_GOAL_DRAIN);
   return index;
 }
@@ -350,6 +354,29 @@ void drain_disk_that_returns_no_data(Scheduler& scheduler) {
     const Disk* disk = server.find_context()->assignment.find_disk(0);
     return disk != nullptr && disk->get_index() != source_index;
   });
+  simulation.require_convergence();
+}
+
+/// The blocks that no running member can read must not prolong the pass in which the copy does not
+/// vote.
+void move_unreadable_blocks_beside_silent_member(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_unreadable_move_parameters(scheduler));
+  write_and_empty_caches(simulation);
+  const auto [mover, holder, silent] = shuffle_replicas(simulation);
+  const DiskAssignment& assignment = mover->find_context()->assignment;
+  make_data_unreadable(simulation, *holder);
+  drain_unreadable_disk(simulation, *mover);
+  require_condition(scheduler.run_until([&] { return !assignment.can_begin_move(); }),
+                    "the move begins");
+  silent->set_paused(true);
+  require_condition(scheduler.run_until([&] { return !assignment.is_writable(0); }, 10min),
+                    "the partition stops voting");
+  require_condition(scheduler.run_until([&] { return assignment.is_writable(0); }, 500ms),
+                    "the partition accepts writes again");
+  silent->set_paused(false);
+  for (ServerNode* server : {mover, holder}) {
+    server->set_disk_conditions(simulation.environment.parameters.disk);
+  }
   simulation.require_convergence();
 }
 
@@ -633,31 +660,33 @@ void replace_flapping_server(Scheduler& scheduler) {
 }  // namespace
 
 std::vector<Scenario> list_disk_scenarios() {
-  return {{"start_holders_before_their_disks", start_holders_before_their_disks},
-          {"lose_both_disks_of_last_holder", lose_both_disks_of_last_holder},
-          {"hang_one_disk", hang_one_disk},
-          {"lose_cache_of_offline_disk", lose_cache_of_offline_disk},
-          {"rebuild_dead_disk_on_other_servers", rebuild_dead_disk_on_other_servers},
-          {"refill_dead_disk_in_place", refill_dead_disk_in_place},
-          {"refill_dead_disk_without_operator", refill_dead_disk_without_operator},
-          {"refill_before_survivors_merge", refill_before_survivors_merge},
-          {"accept_loss_beside_failed_replica", accept_loss_beside_failed_replica},
-          {"drain_disk_under_writes", drain_disk_under_writes},
-          {"write_while_local_move_commits", write_while_local_move_commits},
-          {"hang_target_of_locked_local_move", hang_target_of_locked_local_move},
-          {"move_blocks_during_read_errors", move_blocks_during_read_errors},
-          {"drain_disk_that_returns_no_data", drain_disk_that_returns_no_data},
-          {"cut_power_during_local_move", cut_power_during_local_move},
-          {"start_server_from_copied_disks", start_server_from_copied_disks},
-          {"start_copy_of_released_disk", start_copy_of_released_disk},
-          {"restore_corrected_disks", restore_corrected_disks},
-          {"start_blank_machine_with_used_id", start_blank_machine_with_used_id},
-          {"keep_refused_disk_unchanged", keep_refused_disk_unchanged},
-          {"start_before_device_has_size", start_before_device_has_size},
-          {"keep_incarnation_with_unwritable_disk", keep_incarnation_with_unwritable_disk},
-          {"fail_signature_search", fail_signature_search},
-          {"drain_slow_disk", drain_slow_disk},
-          {"replace_flapping_server", replace_flapping_server}};
+  return {
+      {"start_holders_before_their_disks", start_holders_before_their_disks},
+      {"lose_both_disks_of_last_holder", lose_both_disks_of_last_holder},
+      {"hang_one_disk", hang_one_disk},
+      {"lose_cache_of_offline_disk", lose_cache_of_offline_disk},
+      {"rebuild_dead_disk_on_other_servers", rebuild_dead_disk_on_other_servers},
+      {"refill_dead_disk_in_place", refill_dead_disk_in_place},
+      {"refill_dead_disk_without_operator", refill_dead_disk_without_operator},
+      {"refill_before_survivors_merge", refill_before_survivors_merge},
+      {"accept_loss_beside_failed_replica", accept_loss_beside_failed_replica},
+      {"drain_disk_under_writes", drain_disk_under_writes},
+      {"write_while_local_move_commits", write_while_local_move_commits},
+      {"move_unreadable_blocks_beside_silent_member", move_unreadable_blocks_beside_silent_member},
+      {"hang_target_of_locked_local_move", hang_target_of_locked_local_move},
+      {"move_blocks_during_read_errors", move_blocks_during_read_errors},
+      {"drain_disk_that_returns_no_data", drain_disk_that_returns_no_data},
+      {"cut_power_during_local_move", cut_power_during_local_move},
+      {"start_server_from_copied_disks", start_server_from_copied_disks},
+      {"start_copy_of_released_disk", start_copy_of_released_disk},
+      {"restore_corrected_disks", restore_corrected_disks},
+      {"start_blank_machine_with_used_id", start_blank_machine_with_used_id},
+      {"keep_refused_disk_unchanged", keep_refused_disk_unchanged},
+      {"start_before_device_has_size", start_before_device_has_size},
+      {"keep_incarnation_with_unwritable_disk", keep_incarnation_with_unwritable_disk},
+      {"fail_signature_search", fail_signature_search},
+      {"drain_slow_disk", drain_slow_disk},
+      {"replace_flapping_server", replace_flapping_server}};
 }
 
 }  // namespace kobalt

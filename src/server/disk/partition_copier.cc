@@ -70,6 +70,10 @@ void PartitionCopier::select_chunks(const ChunkLists& source_lists,
 }
 
 void PartitionCopier::copy_next_chunk() {
+  while (!remaining_chunks_.empty() &&
+         damaged_partitions_.contains(remaining_chunks_.back().first)) {
+    remaining_chunks_.pop_back();
+  }
   if (remaining_chunks_.empty()) {
     std::exchange(callback_, nullptr)(copied_block_count_);
     return;
@@ -203,6 +207,9 @@ void PartitionCopier::store_fragment(ChunkFragment blocks, Callback<void> callba
 }
 
 void PartitionCopier::finish_chunk(const Result<void>& result) {
+  if (get_error_code(result) == ErrorCode::kRecovering) {
+    damaged_partitions_.insert(remaining_chunks_.back().first);
+  }
   remaining_chunks_.pop_back();
   if (result || result.error().code == ErrorCode::kRecovering ||
       result.error().code == ErrorCode::kConflict) {

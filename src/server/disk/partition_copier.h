@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <functional>
 #include <vector>
 
@@ -27,8 +29,9 @@ class PartitionCopier {
         partition_ids_(std::move(partition_ids)),
         fetch_extent_(std::move(fetch_extent)) {}
 
-  /// Copies the chunks that differ, and returns how many blocks that took. It skips a chunk with a
-  /// lost slot, with an unknown block that cannot be fetched, or that a seal changes meanwhile.
+  /// Copies the chunks that differ, and returns how many blocks that took. It skips a chunk that a
+  /// seal changes meanwhile. After a lost slot, or an unknown block that cannot be fetched, it
+  /// skips that partition in this and every later call.
   void copy_differences(Callback<std::uint64_t> callback);
 
   /// Returns the partitions that both stores hold identically.
@@ -60,6 +63,7 @@ class PartitionCopier {
   std::vector<PartitionId> partition_ids_;
   ExtentFetcher fetch_extent_;
 
+  absl::btree_set<PartitionId> damaged_partitions_;
   Callback<std::uint64_t> callback_;
   std::uint64_t copied_block_count_ = 0;
   /// The last one is being copied.

@@ -21,7 +21,7 @@ Result<ChunkVersions> decode_inspection(const proto::InspectChunkReply& reply) {
 void fetch_extent_from_members(const ReplicaContext& context, const ChunkKey& key, LayerId layer_id,
                                const BlockExtent& extent, MemberList member_ids,
                                Callback<ChunkFragment> callback) {
-  if (member_ids.empty()) {
+  if (member_ids.empty() || context.peers.is_silent(member_ids.front())) {
     callback(make_error(ErrorCode::kCorrupted,
                         "no member has a good copy of volume_id={} chunk_index={} first_block={}",
                         key.volume_id, key.chunk_index, extent.range.first_block));

@@ -65,7 +65,8 @@ class ChunkPrecondition {
 MemberList list_other_members(const ReplicaContext& context, const ChunkKey& key);
 
 /// Returns the data of `extent`, which has at most kMaxBlocksPerFetch blocks, from the first other
-/// member that has all of it intact in that version. Fails with kCorrupted if none has.
+/// member that has all of it intact in that version. Asks no silent member. Fails with kCorrupted
+/// if none has.
 void fetch_intact_extent(const ReplicaContext& context, const ChunkKey& key, LayerId layer_id,
                          const BlockExtent& extent, Callback<ChunkFragment> callback);
 
