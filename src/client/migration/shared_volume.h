@@ -29,9 +29,6 @@ class SharedVolume final : public Volume {
   /// That of the present attachment, or else the latest one known.
   [[nodiscard]] Generation get_generation() const override;
   [[nodiscard]] bool is_fenced() const override;
-  [[nodiscard]] bool is_writer() const override {
-    return volume_.writer() == attacher_.get_holder_name();
-  }
   [[nodiscard]] bool has_other_writer_since(Generation generation) const override {
     return (is_writer() ? volume_.previous_writer_generation() : volume_.writer_generation()) >
            generation;
@@ -107,6 +104,8 @@ class SharedVolume final : public Volume {
   void check_fence();
   void accept_permanent_fence();
 
+  /// False while the other side of a migration has had the right to write more recently.
+  [[nodiscard]] bool is_writer() const { return volume_.writer() == attacher_.get_holder_name(); }
   [[nodiscard]] bool is_shared() const { return !volume_.standby().empty(); }
   /// Whether a standby that joined while this client had no lease may have fenced the attachment.
   /// A refused request does not tell that from a permanent fence.

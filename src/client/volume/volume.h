@@ -64,8 +64,6 @@ class Volume {
   /// fenced by its deletion.
   [[nodiscard]] virtual bool is_read_only() const { return get_generation() == 0; }
   [[nodiscard]] virtual bool is_fenced() const = 0;
-  /// False while the other side of a migration has had the right to write more recently.
-  [[nodiscard]] virtual bool is_writer() const { return true; }
   /// Whether another client became the writer after `generation`, even if it no longer is.
   [[nodiscard]] virtual bool has_other_writer_since(Generation /*generation*/) const {
     return false;
