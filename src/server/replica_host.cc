@@ -4,6 +4,7 @@
 
 #include "base/mutation.h"
 #include "protocol/messages/disk_methods.h"
+#include "server/service/authorization.h"
 
 namespace kobalt {
 
@@ -124,11 +125,10 @@ void ReplicaHost::register_map_methods() {
         {request.partition_ids().data(), static_cast<std::size_t>(request.partition_ids_size())});
     responder.send_reply(proto::Empty());
   });
-  rpc_server_.register_method(kCheckFence, [&view](const auto& request, Responder responder) {
-    responder.send_result(
-        view.check_fence(request.volume_id(), request.exclusive_generation()).map([] {
-          return proto::Empty();
-        }));
+  rpc_server_.register_method(kCheckFence, [this](const auto& request, Responder responder) {
+    responder.send_result(authorize_fence_check(context_, responder.get_caller(), request).map([] {
+      return proto::Empty();
+    }));
   });
   rpc_server_.register_method(kAddDisk, [this](const auto& request, Responder responder) {
     disk_controller_.add_disk(request, std::move(responder));

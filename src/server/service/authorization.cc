@@ -128,4 +128,17 @@ Result<void> authorize_reconciliation(const ReplicaContext& context, const Calle
       .map([](LayerId) {});
 }
 
+Result<void> authorize_fence_check(const ReplicaContext& context, const Caller& caller,
+                                   const proto::CheckFenceRequest& request) {
+  const VolumeId volume_id = request.volume_id();
+  Result<void> result = context.view.check_fence(volume_id, request.exclusive_generation());
+  if (caller.role != PeerRole::kGateway ||
+      context.view.get_grants().find_writable_layer(caller.credential_id, volume_id)) {
+    return result;
+  }
+  return make_error(result ? ErrorCode::kPermissionDenied : ErrorCode::kFenced,
+                    "volume_id={} is not attached with credential {:016x}", volume_id,
+                    caller.credential_id);
+}
+
 }  // namespace kobalt

@@ -27,4 +27,9 @@ Result<void> authorize_query(const ReplicaContext& context, const Caller& caller
 Result<void> authorize_reconciliation(const ReplicaContext& context, const Caller& caller,
                                       const proto::ClientHeader& header);
 
+/// Answers kCheckFence. Without a grant the error is kFenced only for a permanent fence, because
+/// this server may not have learned of a standby yet.
+Result<void> authorize_fence_check(const ReplicaContext& context, const Caller& caller,
+                                   const proto::CheckFenceRequest& request);
+
 }  // namespace kobalt
