@@ -43,6 +43,9 @@ of B for as long as it is down, where the requirements allow a brief stall. The 
 machine. If that is C, one dead server stops writes, and if it is a monitor, a central service is in the path of an I/O. A log block that a power cut
 tears while it records the dropped writes has the same effect.
 
+Waiting was tried: a server that had crashed skipped no member in its recovery. With seed 1, 15 of the 165 directed scenarios failed, among them
+`start_stale_replica_alone` and `restart_servers_during_rebuild`. So did 15 of 100 seeds of `random`, 13 of them with operations that never completed.
+
 Waiting only if the monitors had seen C down before the power cut would not cover history 1. It would also stall the
 ordinary sequence in which C is down, a write is acknowledged, and A and C then serve it without B.
 

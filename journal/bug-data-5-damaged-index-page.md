@@ -7,6 +7,6 @@
 **Tests.** `LostPageTest`, `test_lost_index_pages_are_restored_without_erasing_a_disk`, and the simulator's `lose_index_pages_of_last_holder` and
 `lose_index_pages_on_two_servers`.
 
-**The audit's two scripts** recognize a page by two zero bytes, which hold part of a hash in format 2. With that comparison left out, both
+**The audit's two scripts** end with an `IndexError` before they damage anything. They recognize a page by two zero bytes, which hold part of a hash in format 2. With that comparison left out, both
 pass. With one damaged page and the other copy dead, 63 of 64 chunks are read and no disk is formatted. With a damaged page on each of two
 servers, all 128 are read, and health is `ok`.

@@ -9,3 +9,5 @@
 **Cost.** On a full disk, more lookups unpack their chunk first. That needs no device read, and its CPU time was not measured.
 
 **Test.** `StoreStateTest.FullDiskWithSnapshotsTakesAtMost100MiBPerTerabyte`.
+
+The promise is for full chunks. A disk of [sparsely written ones](../docs/storage-engine.md#memory) can still need more.
