@@ -1,6 +1,9 @@
 """Requests that a closed NBD connection or a stopped gateway leaves pending."""
 
+import concurrent.futures
 import subprocess
+import threading
+import time
 
 import nbd
 import pytest
@@ -59,3 +62,31 @@ def test_restart_repeats_no_write_over_one_of_the_other_side(start_cluster, has_
         assert is_completed(source, cookie, TIMEOUT_SECONDS)
     expected_block = NEW_BLOCK if has_other_writer else OLD_BLOCK
     assert read_range(destination, offset, BLOCK_BYTES) == expected_block
+
+
+def test_restart_runs_a_write_that_had_not_started(start_cluster):
+    cluster = start_cluster(servers=3, gateways=2)
+    source = connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES))
+    destination = connect_nbd(cluster.attach_volume("disk", "--migrate", "--gateway", "gateway-2"))
+    is_stopped = threading.Event()
+
+    def read_until_stopped():
+        while not is_stopped.is_set():
+            read_range(destination, 0, BLOCK_BYTES)
+
+    def write_until_stopped():
+        while not is_stopped.is_set():
+            write_range(source, 0, NEW_BLOCK)
+
+    # Each handover makes the reader the writer, and meanwhile a write waits for the next one.
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        loads = [executor.submit(read_until_stopped), executor.submit(write_until_stopped)]
+        try:
+            for _ in range(8):
+                time.sleep(0.3)
+                cluster.stop_processes("gateway-1")
+                cluster.start_processes("gateway-1")
+        finally:
+            is_stopped.set()
+        for load in loads:
+            load.result()

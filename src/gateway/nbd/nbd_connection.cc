@@ -18,6 +18,8 @@ std::size_t get_reply_cost_bytes(const Result<GuestReply>& reply) {
   constexpr std::size_t kOverheadBytes = 2 * kBlockBytes;
   return kOverheadBytes + (reply ? reply->data.size() + std::span(reply->extents).size_bytes() : 0);
 }
+/// Stands for the generation of a write that no attachment has started.
+constexpr Generation kUnstartedGeneration = std::numeric_limits<Generation>::max();
 
 }  // namespace
 
@@ -84,7 +86,7 @@ std::optional<proto::NbdSession> Connection::save_session() const {
   session.set_has_allocation_context(features_.has_allocation_context);
   session.set_repeated_request_count(repeated_request_count_);
   session.set_write_generation(has_repeated_requests() ? repeated_write_generation_
-                                                       : std::numeric_limits<Generation>::max());
+                                                       : kUnstartedGeneration);
   for (const PendingWrite& write : pending_writes_) {
     session.set_write_generation(std::min(session.write_generation(), write.generation));
   }
@@ -146,8 +148,19 @@ bool Connection::are_repeated_writes_stale() const {
   return executor_.get_volume().has_other_writer_since(repeated_write_generation_);
 }
 
+// A volume that can be shared calls this before it starts any write.
 bool Connection::confirm_liveness() {
   const Generation generation = executor_.get_volume().get_generation();
+  if (!probe_client(generation)) {
+    return false;
+  }
+  for (PendingWrite& write : pending_writes_) {
+    write.generation = std::min(write.generation, generation);
+  }
+  return true;
+}
+
+bool Connection::probe_client(Generation generation) {
   const LivenessProbe::Outcome outcome = probe_.confirm_generation(generation, writer_);
   if (outcome != LivenessProbe::Outcome::kExhausted) {
     return outcome == LivenessProbe::Outcome::kConfirmed;
@@ -325,9 +338,8 @@ void Connection::dispatch_request() {
     }
     if (block_request.is_mutation()) {
       const ByteRange range{block_request.offset_bytes, block_request.size_bytes};
-      pending_writes_.push_back(
-          {range, owner_.mark_overlapped_writes(range), is_repeated,
-           is_repeated ? repeated_write_generation_ : executor_.get_volume().get_generation()});
+      pending_writes_.push_back({range, owner_.mark_overlapped_writes(range), is_repeated,
+                                 is_repeated ? repeated_write_generation_ : kUnstartedGeneration});
     }
     executing_bytes_ += block_request.get_cost_bytes();
     executor_.submit_request(*this, block_request, std::move(payload));

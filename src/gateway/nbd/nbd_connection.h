@@ -105,7 +105,7 @@ class Connection final : private StreamHandler, private RequestSource {
     bool is_overlapped = false;
     /// Whether an earlier gateway process may have started it.
     bool is_repeated = false;
-    /// The volume's when it was first submitted.
+    /// The first one in which it may have started.
     Generation generation = 0;
   };
 
@@ -117,6 +117,8 @@ class Connection final : private StreamHandler, private RequestSource {
   /// Whether the repeated writes could revert one of the other side of a migration.
   [[nodiscard]] bool are_repeated_writes_stale() const;
   bool confirm_liveness() override;
+  /// Returns whether the client is known to have been alive in `generation`.
+  bool probe_client(Generation generation);
 
   [[nodiscard]] bool has_received_close() const;
 
