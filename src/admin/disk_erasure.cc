@@ -19,10 +19,17 @@ Result<void> check_disk_unneeded(Session& session, const DiskLabel& label) {
                       "add --cluster-is-gone",
                       label.cluster_id);
   }
-  const Result<proto::ListServersReply> servers = session.call_monitor(kListServers, {});
-  if (!servers || servers->servers().empty()) {
+  // A leader sends the map only after a commit quorum has accepted its state, so a restored etcd
+  // does not answer.
+  const Result<proto::ListServersReply> servers =
+      session.call_monitor(kGetMonitorMap, {}).and_then([&](const auto& /*map*/) {
+        return session.call_monitor(kListServers, {});
+      });
+  // Fewer than three blank servers in an erased etcd have a quorum, but no partition.
+  if (!servers || std::ranges::none_of(servers->servers(), &proto::ServerStatus::partition_count)) {
     return make_error(ErrorCode::kUnavailable, "the monitors cannot say whether it is needed: {}",
-                      servers ? "they know no server" : servers.error().message);
+                      servers ? "they know no server with a partition, so etcd may have been erased"
+                              : servers.error().message);
   }
   const auto server =
       std::ranges::find(servers->servers(), label.server_id, &proto::ServerStatus::server_id);
