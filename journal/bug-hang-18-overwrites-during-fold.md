@@ -14,7 +14,7 @@ Reads after a client's crash are [HANG-4](bug-hang-4-full-replica.md).
 
 **Cause.** The rest of a block that a snapshot or an origin shares needs a new copy, and a server could not tell that write from any other.
 
-**Fix.** The client marks it in the request's range, which writes did not use and release 0.1.0 ignores. It may fill the disk to 94%, which leaves the
+**Fix.** The client marks it in the request's range, which writes did not use and release 0.1.0 ignores. It may fill the disk to 93.5%, which leaves the
 rest of the reserve to seals and overwrites.
 
 **Tests.** `PartialDiscardsOnFullDiskLeaveRoomForSealsAndOverwrites`, and `test_discards_of_parts_of_shared_blocks_succeed_on_a_full_cluster`.
@@ -24,4 +24,4 @@ rest of the reserve to seals and overwrites.
 | `ENOSPC` for | Why it remains |
 |---|---|
 | A read of a refused write's blocks, with one replica full and one down; of its whole chunk, if that is not reconciled | Only the third replica has the write. Sealing it without a second copy was tried, and let one lost disk make the block unreadable. The client would have to take the write back. |
-| A discard of part of a shared block, once such discards have filled the disk to 94% | Each needs a block, so any reserve ends. Ignoring the discard would return data where zeros are promised. |
+| A discard of part of a shared block, once such discards have filled the disk to 93.5% | Each needs a block, so any reserve ends. Ignoring the discard would return data where zeros are promised. |

@@ -154,10 +154,14 @@ def test_discards_of_parts_of_shared_blocks_succeed_on_a_full_cluster(start_clus
         handle = connect_nbd(cluster.attach_volume(name))
     fill_cluster(connect_nbd(cluster.create_and_attach_volume(GIB, "filler")))
 
+    cluster.wait_until_healthy()
+    cluster.stop_processes("server-3")
     expected = bytearray(original)
     for offset in range(512, len(original), BLOCK_BYTES):
         handle.trim(1024, offset)
         expected[offset : offset + 1024] = bytes(1024)
+    cluster.start_processes("server-3")
+    cluster.wait_until_healthy()
     assert not try_write(handle, MIB, b"x" * 512)
     snapshot = connect_nbd(cluster.attach_volume("disk@base"))
     is_correct = read_range(handle, 0, len(original)) == expected

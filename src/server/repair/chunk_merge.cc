@@ -374,10 +374,14 @@ void merge_chunk(const ReplicaContext& context, const ChunkMergeRequest& request
     attempt.space_policy = space_policy;
     std::make_shared<ChunkMerge>(context, attempt, std::move(finish))->start_merge();
   };
-  if (request.space_policy != SpacePolicy::kUseReserveOrOmitData) {
+  const bool is_replica = context.get_row(context.locate_chunk(request.key))
+                              .replicas.contains(context.options.server_id);
+  if (request.space_policy == SpacePolicy::kKeepReserve && is_replica) {
+    // It may have missed partial discards, which the other replicas stored in their reserve.
+    start_merge(SpacePolicy::kUseDiscardReserve, std::move(callback));
+  } else if (request.space_policy != SpacePolicy::kUseReserveOrOmitData) {
     start_merge(request.space_policy, std::move(callback));
-  } else if (!context.get_row(context.locate_chunk(request.key))
-                  .replicas.contains(context.options.server_id)) {
+  } else if (!is_replica) {
     // The target of a move would count as synchronized without the data.
     start_merge(SpacePolicy::kUseReserve, std::move(callback));
   } else {

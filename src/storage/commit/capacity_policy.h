@@ -9,6 +9,7 @@ namespace kobalt::storage {
 enum class SpacePurpose : std::uint8_t {
   kDiscard,
   kData,
+  kPartialDiscard,
   kRepair,
   kSeal,
   kIndexPage,

@@ -34,6 +34,12 @@ tl::unexpected<Error> make_table_full_error() {
   return make_error(ErrorCode::kNoSpace, "the disk has no room for the index of further chunks");
 }
 
+/// These differ only in their limit for new data.
+bool is_guest_policy(SpacePolicy space_policy) {
+  return space_policy == SpacePolicy::kKeepReserve ||
+         space_policy == SpacePolicy::kUseDiscardReserve;
+}
+
 }  // namespace
 
 template <typename Apply>
@@ -210,14 +216,8 @@ Result<void> ChunkWriter::apply_merge(ChunkView& view, ChunkAttributes& attribut
   if (!result || !view.is_complete() || change_.entries.empty()) {
     return result;
   }
-  // As an overwrite, a partial discard may use more of the reserve than as a discard.
-  const bool is_partial_discard = merge.space_policy == SpacePolicy::kUseDiscardReserve;
-  const SpacePolicy policy = is_partial_discard ? SpacePolicy::kKeepReserve : merge.space_policy;
-  result = check_space(view, {&change_, 1}, policy, SpacePurpose::kDiscard);
-  if (!result && is_partial_discard) {
-    result = check_space(view, {&change_, 1}, merge.space_policy, SpacePurpose::kDiscard);
-  }
-  if (!result && policy == SpacePolicy::kKeepReserve && change_.added_data_blocks > 0 &&
+  result = check_space(view, {&change_, 1}, merge.space_policy, SpacePurpose::kDiscard);
+  if (!result && is_guest_policy(merge.space_policy) && change_.added_data_blocks > 0 &&
       change_.added_data_blocks <=
           change_.replaced_data_blocks + count_blocks_replaced_by_fold(view, change_) &&
       view.is_complete()) {
@@ -360,18 +360,17 @@ Result<void> ChunkWriter::check_space(ChunkView& view, std::span<const LayerChan
   }
   if (space_policy == SpacePolicy::kUseWholeReserve) {
     purpose = SpacePurpose::kArchive;
-  } else if (space_policy == SpacePolicy::kUseDiscardReserve) {
-    purpose = SpacePurpose::kDiscard;
   } else if (space_policy == SpacePolicy::kUseRepairReserve ||
              space_policy == SpacePolicy::kUseReserveOrOmitData) {
     purpose = SpacePurpose::kRepair;
-  } else if (space_policy != SpacePolicy::kKeepReserve) {
+  } else if (!is_guest_policy(space_policy)) {
     purpose = SpacePurpose::kSeal;
   } else if (added_blocks > 0 && added_blocks <= replaced_blocks) {
     // An unknown block may have no space of its own, but replacing it is an overwrite.
     purpose = changes_versions ? SpacePurpose::kSeal : SpacePurpose::kRepair;
   } else if (added_blocks > 0) {
-    purpose = SpacePurpose::kData;
+    purpose = space_policy == SpacePolicy::kKeepReserve ? SpacePurpose::kData
+                                                        : SpacePurpose::kPartialDiscard;
   }
 
   if ((added_blocks > freed_blocks &&
