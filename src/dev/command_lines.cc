@@ -80,6 +80,10 @@ Arguments make_command_line(const DevLayout& layout, const ProcessSpec& process,
   } else {
     append_option(arguments, "--address", layout.get_address(process.port));
   }
+  // A monitor that has run before may find an erased etcd.
+  if (process.role == Role::kMonitor && !std::filesystem::exists(layout.get_pid_path(process))) {
+    arguments.emplace_back("--fixed-volume-ids");
+  }
   if (process.role == Role::kServer) {
     append_server_options(arguments, layout, process);
   }

@@ -35,6 +35,7 @@ class Leader {
   Leader(const RpcContext& context, const KeyValueContext& store_context, ChangeLog& log,
          ReplayedLog content, Task restart_handler);
 
+  std::uint64_t generate_random() { return loop_.generate_random(); }
   [[nodiscard]] TimePoint get_time() const { return loop_.get_time(); }
   [[nodiscard]] const MonitorOptions& get_options() const { return options_; }
   [[nodiscard]] const ClusterState& get_state() const { return state_; }

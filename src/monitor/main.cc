@@ -36,7 +36,8 @@ bool check_removal(const MonitorSet& monitors, const std::string& address) {
 }
 
 Result<void> run_monitor(const ClusterConfig& config, const std::string& address,
-                         const std::string& http_address, const std::string& api_address) {
+                         const std::string& http_address, const std::string& api_address,
+                         bool has_fixed_volume_ids) {
   if (check_removal(config.get_monitors(), address)) {
     return {};
   }
@@ -66,6 +67,7 @@ Result<void> run_monitor(const ClusterConfig& config, const std::string& address
                   {.address = address,
                    .monitor_addresses = config.monitor_addresses,
                    .partition_count = config.partition_count,
+                   .has_random_volume_ids = !has_fixed_volume_ids,
                    .rebuild_delay = config.rebuild_delay});
   MachineService machines(
       **runtime, monitor.get_rpc_server(), [&] { return monitor.is_leader(); },
@@ -117,13 +119,19 @@ int main(int argc, char** argv) {
       "--api-address", api_address,
       "HOST:PORT of the management API, or off; default: 127.0.0.1, the port plus 1000");
   parser.add_option("--log-level", log_level, "debug, info (default), warn or error");
+  bool has_fixed_volume_ids = false;
+  parser
+      .add_flag("--fixed-volume-ids", has_fixed_volume_ids,
+                "For tests: a new cluster's volume ids start at 1, so that its placement repeats")
+      ->envname("KOBALT_FIXED_VOLUME_IDS");
   CLI11_PARSE(parser, argc, argv);
 
   const kobalt::Result<void> result =
       kobalt::initialize_daemon("kobalt-monitor", log_level)
           .and_then([&] { return kobalt::load_cluster_config(config_path); })
           .and_then([&](const auto& config) {
-            return kobalt::run_monitor(config, address, http_address, api_address);
+            return kobalt::run_monitor(config, address, http_address, api_address,
+                                       has_fixed_volume_ids);
           });
   if (!result) {
     fmt::print(stderr, "kobalt-monitor: {}\n", result.error().message);

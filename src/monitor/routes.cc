@@ -217,8 +217,7 @@ void handle_loss(Leader& leader, proto::AcceptLossRequest request, Responder res
       });
 }
 
-Result<proto::CheckStopReply> check_stop(Leader& leader, const ChangeDraft& draft,
-                                         const proto::CheckStopRequest& request) {
+Result<ServerIdSet> find_servers(const ChangeDraft& draft, const proto::CheckStopRequest& request) {
   ServerIdSet server_ids;
   for (const std::uint32_t raw_server_id : request.server_ids()) {
     const Result<ServerId> server_id = find_server(draft, raw_server_id);
@@ -227,15 +226,40 @@ Result<proto::CheckStopReply> check_stop(Leader& leader, const ChangeDraft& draf
     }
     server_ids.insert(*server_id);
   }
-  return leader.get_status_service().check_stop(server_ids);
+  return server_ids;
+}
+
+/// Under load a replica can miss a write at any time, so the check waits for it until `deadline`.
+void submit_stop_check(Leader& leader, proto::CheckStopRequest request, Responder responder,
+                       TimePoint deadline) {
+  leader.get_status_service().call_after_heartbeats([&leader, deadline,
+                                                     request = std::move(request),
+                                                     responder = std::move(responder)]() mutable {
+    RequestRouter::submit_request(
+        leader, Scope::kQuery, std::move(request), std::move(responder),
+        [](Leader&, ChangeDraft& draft, const auto& queued) { return find_servers(draft, queued); },
+        [deadline](Leader& self, const auto& queued, const ServerIdSet& server_ids,
+                   Responder pending) {
+          if (!std::ranges::all_of(server_ids, [&](ServerId server_id) {
+                return self.get_state().get_map().servers.contains(server_id);
+              })) {
+            pending.send_error({ErrorCode::kNotFound, "a server has just left the cluster"});
+            return;
+          }
+          StatusService& status = self.get_status_service();
+          if (self.get_time() < deadline && status.awaits_catch_up(server_ids)) {
+            submit_stop_check(self, queued, std::move(pending), deadline);
+          } else {
+            pending.send_reply(status.check_stop(server_ids));
+          }
+        });
+  });
 }
 
 void handle_stop_check(Leader& leader, proto::CheckStopRequest request, Responder responder) {
-  leader.get_status_service().call_after_heartbeats(
-      [&leader, request = std::move(request), responder = std::move(responder)]() mutable {
-        RequestRouter::submit_request(leader, Scope::kQuery, std::move(request),
-                                      std::move(responder), check_stop, kSendReply);
-      });
+  constexpr Duration kCatchUpTimeout = std::chrono::seconds(8);
+  submit_stop_check(leader, std::move(request), std::move(responder),
+                    leader.get_time() + kCatchUpTimeout);
 }
 
 void handle_link_report(Leader& leader, const proto::LinkReport& report, Responder responder) {
@@ -275,18 +299,13 @@ Result<void> check_has_voters(const ClusterState& state) {
   return {};
 }
 
-/// A few blank servers are a commit quorum for an erased etcd. Unlike a new cluster, they usually
-/// have no partition's three hosts, and their volumes then get ids that the lost state lacks.
-void randomize_first_volume_id(ChangeDraft& draft, std::uint64_t random) {
-  if (draft.get_state().get_last_volume_id() != 0) {
-    return;
-  }
-  absl::flat_hash_set<std::string_view> hosts;
-  for (const auto& [server_id, entry] : draft.get_state().get_map().servers) {
-    hosts.insert(entry.host);
-  }
-  if (hosts.size() < kReplicaCount) {
-    draft.skip_volume_ids((std::uint64_t{1} << 40U) + (random >> 24U));
+/// Blank servers are a commit quorum for an erased etcd. Their volumes must not get the ids of the
+/// lost state, which a recovery brings back. An erased etcd is always finalized.
+void randomize_first_volume_id(Leader& leader, ChangeDraft& draft) {
+  const ClusterState& state = draft.get_state();
+  if (leader.get_options().has_random_volume_ids && state.is_finalized() &&
+      state.get_last_volume_id() == 0) {
+    draft.skip_volume_ids((std::uint64_t{1} << 40U) + (leader.generate_random() >> 24U));
   }
 }
 
@@ -327,12 +346,13 @@ void add_server_routes(RequestRouter& router) {
 
 void add_volume_routes(RequestRouter& router) {
   router.route_request(kGetSequence, handle_sequence_query);
-  route_record_update(router, kCreateVolume, [](ChangeDraft& draft, const auto& request) {
-    return check_has_voters(draft.get_state()).and_then([&] {
-      randomize_first_volume_id(draft, request.request_token());
-      return create_volume(draft, request);
-    });
-  });
+  router.route_update(kCreateVolume, Scope::kRecords,
+                      [](Leader& leader, ChangeDraft& draft, const auto& request) {
+                        return check_has_voters(draft.get_state()).and_then([&] {
+                          randomize_first_volume_id(leader, draft);
+                          return create_volume(draft, request);
+                        });
+                      });
   router.route_usage_query(kGetVolume, [](Leader& leader, ChangeDraft& draft, const auto& request) {
     return get_volume(draft, leader.get_leases(), request, leader.get_time());
   });

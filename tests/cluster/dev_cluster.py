@@ -29,6 +29,9 @@ POLL_INTERVAL_SECONDS = 0.05
 # How long a request must remain unanswered to count as stalled.
 STALL_SECONDS = 3
 
+# The placement depends on the volume ids, and must repeat also after a restart of a monitor.
+os.environ.setdefault("KOBALT_FIXED_VOLUME_IDS", "1")
+
 DEFAULT_OPTIONS = {"servers": 6, "monitors": 1, "disk_size": "512M", "rebuild_delay": "10m"}
 
 

@@ -67,19 +67,32 @@ def test_recovery_does_not_restore_the_cluster_of_a_blank_server(start_cluster):
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
 
 
-@pytest.mark.parametrize("blank_count", [1, 3])
-def test_volume_of_a_wiped_etcd_reaches_no_recovered_volume(start_cluster, blank_count):
+@pytest.mark.parametrize(("blank_count", "has_fixed_ids"), [(1, False), (3, False), (3, True)])
+def test_volume_of_a_wiped_etcd_reaches_no_recovered_volume(
+    start_cluster, monkeypatch, blank_count, has_fixed_ids
+):
+    if not has_fixed_ids:
+        monkeypatch.delenv("KOBALT_FIXED_VOLUME_IDS")
     cluster = start_cluster(servers=7, disks=1, disk_size="128M", partitions=1, gateways=2)
     uri = cluster.create_and_attach_volume(MIB)
     write_range(connect_nbd(uri), 0, NEW_BLOCK)
+    cluster.run_kobalt("snapshot", "create", "disk@first")
     volume_id = cluster.query_json("volume", "info", "disk")["id"]
     server_names = set(cluster.get_names("server"))
     blank_names = sorted(server_names - set(cluster.locate_replicas(0)))[:blank_count]
     cluster.kill_processes("gateway-1")
     register_blank_servers_in_wiped_etcd(cluster, *blank_names)
     cluster.create_volume("foreign", MIB)
-    assert blank_count == 3 or cluster.query_json("volume", "info", "foreign")["id"] != volume_id
-    handle = connect_nbd(cluster.attach_volume("foreign", "--gateway", "gateway-2"))
+    assert (cluster.query_json("volume", "info", "foreign")["id"] == volume_id) == has_fixed_ids
+    exported_names = ["foreign"]
+    # A snapshot has no generation that the recovery could fence.
+    if blank_count == 3 and not has_fixed_ids:
+        cluster.run_kobalt("snapshot", "create", "foreign@first")
+        exported_names.append("foreign@first")
+    handles = [
+        connect_nbd(cluster.attach_volume(name, "--gateway", "gateway-2"))
+        for name in exported_names
+    ]
 
     try_start_as(CURRENT, cluster, *server_names.difference(blank_names))
     cluster.wait_for_status_error("cluster recover")
@@ -87,8 +100,9 @@ def test_volume_of_a_wiped_etcd_reaches_no_recovered_volume(start_cluster, blank
     for name in blank_names:
         wait_until(lambda name=name: not cluster.list_processes()[name]["pid"], f"{name} exits")
     cluster.expected_exits.update(blank_names)
-    with pytest.raises(nbd.Error):
-        read_range(handle, 0, BLOCK_BYTES)
+    for handle in handles:
+        with pytest.raises(nbd.Error):
+            read_range(handle, 0, BLOCK_BYTES)
     cluster.try_start_processes("gateway-1", *blank_names)
     assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == NEW_BLOCK
 

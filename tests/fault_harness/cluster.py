@@ -117,6 +117,8 @@ class Cluster:
             member.arguments += self._get_etcd_arguments(member, members)
         for index in range(CONTROL_PLANE_SIZE):
             monitor = self._add_daemon("monitor", index + 1)
+            # The placement depends on the volume ids.
+            monitor.arguments += ["env", "KOBALT_FIXED_VOLUME_IDS=1"]
             monitor.arguments += self._get_program_arguments("kobalt-monitor")
             monitor.arguments.append(f"--address={monitor.address}:{KOBALT_PORT}")
         for index in range(GATEWAY_COUNT):

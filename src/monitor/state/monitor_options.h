@@ -23,6 +23,8 @@ struct MonitorOptions {
   /// Both are used only when the cluster is created. See StateChange.audit_capacity.
   std::uint32_t partition_count = kDefaultPartitionCount;
   std::uint64_t audit_capacity = 0;
+  /// Gives the first volume a random id, because an erased etcd looks like that of a new cluster.
+  bool has_random_volume_ids = false;
 
   /// How long a server is silent before it counts as down. Servers send a heartbeat every 500 ms.
   Duration failure_timeout = std::chrono::seconds(3);

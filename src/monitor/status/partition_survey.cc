@@ -52,7 +52,8 @@ PartitionSurvey survey_partitions(const ClusterMap& map, const ServerTracker& tr
 
 std::uint32_t count_stalling_partitions(const ClusterMap& map, const ServerTracker& tracker,
                                         const absl::btree_set<ServerId>& server_ids,
-                                        const absl::btree_set<ServerId>& impaired_ids) {
+                                        const absl::btree_set<ServerId>& impaired_ids,
+                                        CopyState min_state) {
   const auto is_stopping = [&](ServerId server_id) { return server_ids.contains(server_id); };
   std::uint32_t count = 0;
   for (PartitionId partition_id = 0; partition_id < map.rows.size(); ++partition_id) {
@@ -60,7 +61,7 @@ std::uint32_t count_stalling_partitions(const ClusterMap& map, const ServerTrack
     const auto remains_complete = [&](ServerId server_id) {
       return !is_stopping(server_id) && !impaired_ids.contains(server_id) &&
              tracker.get_view(server_id).assessment.slow_disk_ids.empty() &&
-             tracker.get_copy_state(server_id, partition_id) == CopyState::kComplete;
+             tracker.get_copy_state(server_id, partition_id) >= min_state;
     };
     if (std::ranges::any_of(row.get_members(), is_stopping) && !row.has_quorum(remains_complete)) {
       ++count;

@@ -22,10 +22,11 @@ struct PartitionSurvey {
 PartitionSurvey survey_partitions(const ClusterMap& map, const ServerTracker& tracker,
                                   const Assignment* assignment);
 
-/// Counts the partitions of `server_ids` that lack a quorum of complete copies without them and
-/// without `impaired_ids`.
+/// Counts the partitions of `server_ids` that lack a quorum of copies in `min_state` without them
+/// and without `impaired_ids`.
 std::uint32_t count_stalling_partitions(const ClusterMap& map, const ServerTracker& tracker,
                                         const absl::btree_set<ServerId>& server_ids,
-                                        const absl::btree_set<ServerId>& impaired_ids = {});
+                                        const absl::btree_set<ServerId>& impaired_ids = {},
+                                        CopyState min_state = CopyState::kComplete);
 
 }  // namespace kobalt

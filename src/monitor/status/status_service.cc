@@ -157,6 +157,14 @@ proto::ClusterStatus StatusService::build_status(std::uint64_t check_round) {
   return status;
 }
 
+bool StatusService::awaits_catch_up(const ServerIdSet& server_ids) const {
+  const auto would_stall = [&](CopyState min_state) {
+    return count_stalling_partitions(sources_.state.get_map(), sources_.tracker, server_ids,
+                                     links_.get_diagnosis().impaired_ids, min_state) > 0;
+  };
+  return would_stall(CopyState::kComplete) && !would_stall(CopyState::kIncomplete);
+}
+
 proto::CheckStopReply StatusService::check_stop(const ServerIdSet& server_ids) {
   const ClusterMap& map = sources_.state.get_map();
   const LinkDiagnosis& diagnosis = links_.get_diagnosis();

@@ -56,6 +56,8 @@ class StatusService {
 
   proto::ClusterStatus build_status(std::uint64_t check_round);
   [[nodiscard]] proto::CheckStopReply check_stop(const ServerIdSet& server_ids);
+  /// Returns whether the stop would stall partitions, but only until voting copies have caught up.
+  [[nodiscard]] bool awaits_catch_up(const ServerIdSet& server_ids) const;
 
  private:
   [[nodiscard]] bool has_heard_every_server() const;
