@@ -309,6 +309,18 @@ void randomize_first_volume_id(Leader& leader, ChangeDraft& draft) {
   }
 }
 
+/// Only a server can show that etcd was restored, and an override would hide that for good.
+Result<void> check_server_contact(Leader& leader) {
+  const ServerTracker& tracker = leader.get_tracker();
+  const auto& servers = leader.get_state().get_map().servers;
+  if (!servers.empty() && tracker.count_starting_servers() == 0 &&
+      std::ranges::none_of(servers,
+                           [&](const auto& server) { return tracker.is_up(server.first); })) {
+    return make_error(ErrorCode::kUnavailable, "no server is running; start at least one");
+  }
+  return {};
+}
+
 proto::Round make_round(std::uint64_t number) {
   proto::Round round;
   round.set_round(number);
@@ -438,6 +450,10 @@ void add_admin_routes(RequestRouter& router) {
       });
   router.route_request(
       kOverrideQuorum, [](Leader& leader, const auto& request, Responder responder) {
+        if (const Result<void> contacted = check_server_contact(leader); !contacted) {
+          responder.send_error(contacted.error());
+          return;
+        }
         const AuditAuthor author = leader.get_events().make_author(responder.get_caller(), request);
         leader.get_recovery().override_quorum(request, leader.get_outage_token(),
                                               std::move(responder), author);

@@ -133,6 +133,9 @@ def test_restored_etcd_is_refused_although_the_servers_start_last(start_cluster,
     cluster.wait_for_health("unavailable")
     # This volume would get the id, and so the data, of the one that the backup lacks.
     assert "no commit quorum" in cluster.run_refused("volume", "create", "new", "--size=1M")
+    assert "no server is running" in cluster.run_refused(
+        "cluster", "accept-loss", "--confirm-data-loss"
+    )
 
     cluster.try_start_processes(*servers)
     assert cluster.query_json("cluster", "recover") == {"was_recovered": True, "volume_count": 2}
