@@ -3,11 +3,10 @@
 - **Found by:** A test of going back from an upgrade, run by a model.
 - **Symptom:** After the monitors went back to 0.1.0, partitions stayed degraded, and status named no cause.
 - **Cause:** An upgraded server gives a disk up only on the monitors' order, which 0.1.0 does not send.
-- **Fix:** Under such monitors the server releases the disk itself (`FallbackDiskPolicy`), once their status has shown no
-  stalled partition for 30 s in one epoch, and if it has room. Both other replicas of each partition then exist, and the
-  refill merges from both. It does not use `may_hold_last_copy` of 0.1.0, which erased needed copies
-  ([DATA-7](bug-data-7-last-copy-guard.md), [DATA-41](bug-data-41-late-guard.md)).
-- **Cost:** One status request per heartbeat meanwhile. As in 0.1.0, a disk that is over 30 s late is refilled. With a
-  stalled partition, or without room, the server names the problem and waits for upgraded monitors.
-- **Tests:** `test_lost_disk_is_rebuilt_under_previous_monitors` and
-  `test_lost_disk_of_an_upgraded_server_is_named_by_previous_monitors`.
+- **Fix, in part:** The server reports the disk and the remedy as a problem, which monitors of 0.1.0 show. The rebuild
+  starts when the monitors are upgraded again.
+- **Open:** The disk is not rebuilt before that. The server could release it on `may_hold_last_copy` of 0.1.0, but that
+  guard erased needed copies ([DATA-7](bug-data-7-last-copy-guard.md), [DATA-41](bug-data-41-late-guard.md)).
+- **Tried:** The server released the disk itself after 30 s without a stalled partition. That lost data
+  ([DATA-69](bug-data-69-late-disk-released.md)), and was undone.
+- **Test:** `test_lost_disk_of_an_upgraded_server_is_named_by_previous_monitors`.

@@ -21,7 +21,6 @@ HeartbeatSender::HeartbeatSender(const ReplicaContext& context, Components compo
     : context_(context),
       components_(components),
       refusal_handler_(std::move(refusal_handler)),
-      fallback_disk_policy_(context, components.monitors),
       last_reply_time_(context.loop.get_time()),
       timer_(context.loop) {
   timer_.start({}, [this] { send_heartbeat(); });
@@ -124,8 +123,8 @@ proto::HeartbeatRequest HeartbeatSender::build_request() {
   }
   if (is_leader_outdated_ && components_.disks.has_absent_disk()) {
     request.add_problems(
-        "a disk is missing or has failed; it is rebuilt on this server once every partition has "
-        "had a quorum for 30s, if there is room; otherwise upgrade the monitors");
+        "a disk is missing or has failed, and monitors of the previous release cannot rebuild it; "
+        "upgrade the monitors");
   }
   return request;
 }
@@ -143,13 +142,7 @@ void HeartbeatSender::handle_reply(const proto::HeartbeatReply& reply) {
   delivered_report_sequence_ = reply.report_sequence();
   is_leader_outdated_ = !reply.has_disk_orders();
   components_.garbage_collector.delete_copies(reply.copies_to_delete());
-  if (is_leader_outdated_ && delivered_report_sequence_ == context_.partitions.get_change_count()) {
-    components_.disk_controller.apply_orders(
-        fallback_disk_policy_.build_orders(components_.disks.build_heartbeat()));
-  } else {
-    fallback_disk_policy_.reset_observation();
-    components_.disk_controller.apply_orders(reply.disk_orders());
-  }
+  components_.disk_controller.apply_orders(reply.disk_orders());
 
   const TimePoint now = context_.loop.get_time();
   const bool was_absent = now - std::exchange(last_reply_time_, now) >

@@ -7,7 +7,6 @@
 #include "protocol/rpc/monitor_channel.h"
 #include "server/archive/archive_uploader.h"
 #include "server/disk_controller.h"
-#include "server/fallback_disk_policy.h"
 #include "server/registrar.h"
 #include "server/repair/garbage_collector.h"
 #include "server/repair/repair_scheduler.h"
@@ -46,7 +45,6 @@ class HeartbeatSender {
   const ReplicaContext& context_;
   Components components_;
   absl::AnyInvocable<void(const Error&)> refusal_handler_;
-  FallbackDiskPolicy fallback_disk_policy_;
   proto::PartitionReport report_;
   std::uint64_t report_sequence_ = 0;
   std::uint64_t delivered_report_sequence_ = 0;
