@@ -20,3 +20,7 @@ def test_drain_keeps_racks_apart_below_85_percent(start_cluster):
         lambda: "in one rack" not in "; ".join(cluster.get_status()["problems"]),
         "no partition shares a rack",
     )
+    cluster.wait_until_healthy()
+    assert "in one rack" not in "; ".join(cluster.get_status()["problems"])
+    for server in cluster.list_servers().values():
+        assert all(each["used_bytes"] < 0.85 * each["capacity_bytes"] for each in server["disks"])
