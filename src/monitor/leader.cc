@@ -84,6 +84,7 @@ void Leader::handle_tick() {
 }
 
 void Leader::handle_commit() {
+  tracker_.add_missing_views();
   if (std::exchange(has_uncommitted_drop_, false)) {
     plans_.invalidate_plan();
   }

@@ -141,6 +141,12 @@ Duration ServerTracker::get_replacement_delay(ServerId server_id) const {
              : rebuild_delay_;
 }
 
+void ServerTracker::add_missing_views() {
+  if (const auto& servers = state_.get_map().servers; !servers.empty()) {
+    views_.resize(std::max(views_.size(), std::size_t{servers.rbegin()->first} + 1));
+  }
+}
+
 ServerView& ServerTracker::reset_view(ServerId server_id) {
   views_.resize(std::max(views_.size(), std::size_t{server_id} + 1));
   ServerView& view = views_[server_id];

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/check.h"
 #include "monitor/servers/outage_meter.h"
 #include "monitor/state/cluster_state.h"
 #include "monitor/state/monitor_options.h"
@@ -171,8 +172,14 @@ class ServerTracker {
   [[nodiscard]] std::uint64_t get_check_round() const { return check_round_; }
   [[nodiscard]] std::uint64_t get_scrub_round() const { return scrub_round_; }
 
+  /// Follows each commit, which may have added servers to the map.
+  void add_missing_views();
+
   /// The following require the server to be in the committed map.
-  [[nodiscard]] const ServerView& get_view(ServerId server_id) const { return views_[server_id]; }
+  [[nodiscard]] const ServerView& get_view(ServerId server_id) const {
+    KOBALT_CHECK(server_id < views_.size());
+    return views_[server_id];
+  }
   ServerAssessment& edit_assessment(ServerId server_id) { return views_[server_id].assessment; }
   void set_reachability(ServerId server_id, Reachability reachability) {
     edit_assessment(server_id).reachability = reachability;
