@@ -108,12 +108,26 @@ std::string format_target_stage(const proto::VolumeInfo& volume) {
   return fmt::format("volume {}", volume.volume_id());
 }
 
+/// Returns the export session of the call's gateway, or else the oldest one. Returns 0 for none.
+std::uint64_t find_session_id(const ApiCall& call, const proto::VolumeInfo& volume) {
+  std::optional<std::uint64_t> found_id;
+  for (const auto& [gateway_name, session_id] : volume.session_ids()) {
+    if (call.arguments.value("gateway", gateway_name) == gateway_name) {
+      found_id = std::min(found_id.value_or(session_id), session_id);
+    }
+  }
+  return found_id.value_or(0);
+}
+
 /// Identifies the attachment that the call found at `stage`. The monitors record none of a
 /// snapshot.
 std::string format_attachment_stage(const ApiCall& call, std::string_view stage,
                                     const proto::VolumeInfo& volume) {
-  return fmt::format("{} {} {}", stage, volume.volume_id(),
-                     call.arguments.contains("snapshot") ? 0 : volume.exclusive_generation());
+  if (call.arguments.contains("snapshot")) {
+    return fmt::format("{} {}", stage, volume.volume_id());
+  }
+  return fmt::format("{} {} {} {}", stage, volume.volume_id(), volume.exclusive_generation(),
+                     find_session_id(call, volume));
 }
 
 /// Returns a volume with the id 0 if none has the call's name.

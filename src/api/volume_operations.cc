@@ -88,12 +88,24 @@ Result<HttpResponse> handle_list(const ApiCall& call) {
       .map(std::bind_front(make_volume_page, call));
 }
 
+Result<proto::VolumeInfo> run_create(const ApiCall& call) {
+  const std::string name = call.get_string("name");
+  const std::uint64_t size_bytes = call.get_integer("size_bytes");
+  if (call.get_flag("may_exist")) {
+    const auto ensure = [&] { return ensure_volume(call.session, name, size_bytes); };
+    // The leader also recognizes a volume whose creator has not recorded it as the target.
+    if (Result<proto::VolumeInfo> volume = track_target(call, ensure, ensure);
+        get_error_code(volume) != ErrorCode::kNotFound) {
+      return volume;
+    }
+  }
+  return create_volume(call.session, name, size_bytes);
+}
+
 Result<HttpResponse> handle_create(const ApiCall& call) {
-  const auto workflow = call.get_flag("may_exist") ? ensure_volume : create_volume;
-  return workflow(call.session, call.get_string("name"), call.get_integer("size_bytes"))
-      .map([](const proto::VolumeInfo& volume) {
-        return make_json_response(convert_to_json(volume), HttpStatus::created);
-      });
+  return run_create(call).map([](const proto::VolumeInfo& volume) {
+    return make_json_response(convert_to_json(volume), HttpStatus::created);
+  });
 }
 
 Result<HttpResponse> handle_get(const ApiCall& call) {

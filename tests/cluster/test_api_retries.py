@@ -244,3 +244,32 @@ def test_repeated_forced_attach_succeeds_only_with_a_fence(start_cluster):
     assert [send_forced_attach(), send_forced_attach()] == [503, 503]
     cluster.resume_processes(*replicas)
     wait_until(lambda: send_forced_attach() == 200, "the old holder is fenced")
+
+
+@pytest.mark.parametrize("has_existed", [False, True])
+def test_repeated_creation_returns_no_later_volume(cluster, api, has_existed):
+    def send_creation():
+        return send_with_key(api, "POST /v1/volumes", name="disk", size_bytes=MIB, may_exist=True)
+
+    if has_existed:
+        cluster.create_volume("disk", MIB)
+    assert [send_creation(), send_creation()] == [201, 201]
+    cluster.run_kobalt("volume", "delete", "disk")
+    cluster.create_volume("disk", MIB)
+    assert send_creation() == 404
+
+
+def test_repeated_detach_spares_a_later_migration(cluster, api):
+    def send_detach():
+        return send_with_key(api, "POST /v1/volumes/disk/detach", gateway="gateway-2")
+
+    second_gateway = ("--gateway", "gateway-2")
+    cluster.create_and_attach_volume(MIB)
+    cluster.attach_volume("disk", "--migrate", *second_gateway)
+    cluster.kill_processes("gateway-2")
+    assert send_detach() == 503
+    cluster.run_kobalt("volume", "detach", "disk", *second_gateway, "--force")
+    cluster.start_processes("gateway-2")
+    handle = connect_nbd(cluster.attach_volume("disk", "--migrate", *second_gateway))
+    assert send_detach() == 200
+    write_range(handle, 0, NEW_BLOCK)

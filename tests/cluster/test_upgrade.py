@@ -6,6 +6,7 @@ import os
 import subprocess
 from pathlib import Path
 
+import nbd
 import pytest
 from dev_cluster import (
     BIN_DIRECTORY,
@@ -18,7 +19,15 @@ from dev_cluster import (
 )
 from gateway_support import choose_tcp_address
 from transfer_support import check_contents, write_volume
-from verified_load import VerifiedLoad, connect_nbd, get_errno, read_range
+from verified_load import (
+    NEW_BLOCK,
+    VerifiedLoad,
+    connect_nbd,
+    get_errno,
+    is_completed,
+    read_range,
+    start_write,
+)
 
 VOLUME_BYTES = 16 * MIB
 CURRENT = BIN_DIRECTORY / "kobalt"
@@ -200,6 +209,22 @@ def test_every_process_returns_to_previous_release_before_finalization(fleet, pr
     # The previous release formats a disk that it cannot parse, and replication would hide that.
     for name in cluster.get_names("server"):
         assert read_log(cluster, name).count("formatting disk") == len(cluster.get_disk_paths(name))
+
+
+def test_restart_repeats_no_started_write_before_finalization(start_previous_cluster):
+    cluster = start_previous_cluster(servers=3)
+    uri = cluster.create_and_attach_volume(VOLUME_BYTES)
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, "monitor-1", "gateway-1")
+    handle = connect_nbd(uri)
+    read_range(handle, 0, BLOCK_BYTES)
+    cluster.pause_processes("server-1", "server-2")
+    cookie = start_write(handle, 0, NEW_BLOCK)
+    assert not is_completed(handle, cookie, 2)
+    restart_as(CURRENT, cluster, "gateway-1")
+    cluster.resume_processes("server-1", "server-2")
+    with pytest.raises(nbd.Error):
+        is_completed(handle, cookie, 30)
 
 
 def test_addresses_of_previous_release_last_until_their_gateway_detaches(start_previous_cluster):

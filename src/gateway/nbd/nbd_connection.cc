@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "gateway/nbd/nbd_codec.h"
@@ -18,8 +17,6 @@ std::size_t get_reply_cost_bytes(const Result<GuestReply>& reply) {
   constexpr std::size_t kOverheadBytes = 2 * kBlockBytes;
   return kOverheadBytes + (reply ? reply->data.size() + std::span(reply->extents).size_bytes() : 0);
 }
-/// Stands for the generation of a write that no attachment has started.
-constexpr Generation kUnstartedGeneration = std::numeric_limits<Generation>::max();
 
 }  // namespace
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
@@ -18,6 +19,9 @@
 #include "io/timer.h"
 
 namespace kobalt::nbd {
+
+/// Stands for the generation of a write that no attachment has started.
+inline constexpr Generation kUnstartedGeneration = std::numeric_limits<Generation>::max();
 
 /// A connection starts no request while its pending requests and unsent replies cost this much.
 inline constexpr std::size_t kConnectionBudgetBytes = 64U << 20;

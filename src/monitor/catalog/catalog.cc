@@ -154,6 +154,11 @@ Result<proto::VolumeInfo> get_volume(const ChangeDraft& draft, LeaseTable& lease
   return load_volume(draft, request.name(), request.volume_id()).map([&](const auto& volume) {
     proto::VolumeInfo info = describe_volume(volume);
     info.set_is_holder_silent(!info.holder().empty() && leases.is_holder_silent(volume, now));
+    for (const proto::ExportRecord& record : volume.exports()) {
+      if (record.phase() != proto::PHASE_ENDED) {
+        (*info.mutable_session_ids())[record.gateway().name()] = record.session_id();
+      }
+    }
     return info;
   });
 }
