@@ -2,6 +2,7 @@
 
 #include "protocol/messages/repair_methods.h"
 #include "server/disk/partition_bitmap.h"
+#include "simulation/disk_damage.h"
 #include "simulation/disk_inspector.h"
 #include "simulation/disk_steps.h"
 #include "simulation/scenario.h"
@@ -158,6 +159,95 @@ void refill_dead_disk_in_place(Scheduler& scheduler) {
 
 void refill_dead_disk_without_operator(Scheduler& scheduler) {
   check_refill_in_place(scheduler, /*is_removed=*/false);
+}
+
+std::size_t fetch_min_replica_count(Simulation& simulation) {
+  return std::ranges::min(simulation.cluster.fetch_map().rows, {},
+                          [](const PartitionRow& row) { return row.replicas.size(); })
+      .replicas.size();
+}
+
+bool has_moving_row(Simulation& simulation) {
+  return std::ranges::any_of(simulation.cluster.fetch_map().rows, &PartitionRow::is_moving);
+}
+
+void hang_disk(Simulation& simulation, ServerNode& server, std::size_t index) {
+  server.get_disks()[index].get_conditions().is_hung = true;
+  wait_for_disk_state(simulation, server, index, proto::DISK_STATE_OFFLINE);
+}
+
+/// A server crashes after it has left its rows for a refill. A second one then loses a disk.
+void lose_disk_in_row_of_two(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_two_disk_parameters(scheduler, kReplicaCount));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  const auto [first, second, third] = shuffle_replicas(simulation);
+  scheduler.run_for(5s);
+  // The survivors cannot merge, so the refill cannot end before the crash.
+  lose_requests(simulation.cluster.get_servers(), kGetPartitionDigests.id);
+  lose_requests(simulation.cluster.get_servers(), kComparePartition.id);
+  hang_disk(simulation, *first, 0);
+  simulation.cluster.wait_until("the refill starts", [&] { return has_moving_row(simulation); });
+  first->crash_process();
+  std::ranges::for_each(simulation.cluster.get_servers(), &Node::clear_loss_probabilities);
+  simulation.cluster.wait_until("a row has two replicas",
+                                [&] { return fetch_min_replica_count(simulation) == 2; });
+  hang_disk(simulation, *second, 0);
+  scheduler.run_for(simulation.environment.parameters.monitor.rebuild_delay + 70s);
+  require_condition(fetch_min_replica_count(simulation) == 2, "no row has a single replica");
+  simulation.require_convergence();
+}
+
+/// One partition of an offline disk has a lost block, so the disk cannot be released.
+void postpone_refill_beside_lost_block(Scheduler& scheduler) {
+  Parameters parameters = generate_two_disk_parameters(scheduler, kReplicaCount);
+  parameters.workload.region_count = 1;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  simulation.workload.detach_volume(get_first_volume(simulation));
+  simulation.cluster.run_scrub();
+  scheduler.run_for(5s);
+  simulation.workload.get_statistics().is_corruption_possible = true;
+  ServerNode& server = *shuffle_replicas(simulation)[0];
+  std::size_t damaged_index = 0;
+  for (ServerNode& node : simulation.cluster.get_servers()) {
+    for (std::size_t index = 0; index < parameters.disk_count; ++index) {
+      if (flip_bits(node.get_disks()[index], parameters, simulation.random, FlipTarget::kGuestData,
+                    1) > 0 &&
+          &node == &server) {
+        damaged_index = index;
+      }
+    }
+  }
+  require_condition(simulation.cluster.run_scrub().unrepaired_blocks() > 0, "blocks are lost");
+  hang_disk(simulation, server, damaged_index);
+  scheduler.run_for(parameters.monitor.rebuild_delay + 70s);
+  require_condition(fetch_min_replica_count(simulation) == kReplicaCount,
+                    "the server leaves no row while it could not join again");
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  simulation.require_convergence();
+}
+
+/// Two outages of one server's disks overlap. Only together do they exceed the delay of a refill.
+void overlap_short_disk_outages(Scheduler& scheduler) {
+  Parameters parameters = generate_two_disk_parameters(scheduler, kReplicaCount);
+  parameters.disk_count = 3;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& server = *shuffle_replicas(simulation)[0];
+  const std::uint64_t disk_id = fetch_disk(simulation, server, 1).report().disk_id();
+  const Duration start_time = scheduler.get_time();
+  const auto run_until = [&](Duration elapsed) {
+    scheduler.run_for(start_time + elapsed - scheduler.get_time());
+  };
+  server.get_disks()[0].get_conditions().is_hung = true;
+  run_until(35s);
+  server.get_disks()[1].get_conditions().is_hung = true;
+  run_until(52s);
+  server.get_disks()[0].get_conditions().is_hung = false;
+  run_until(87s);
+  simulation.require_convergence();
+  require_condition(fetch_disk(simulation, server, 1).report().disk_id() == disk_id,
+                    "the disk is not formatted");
 }
 
 /// Both survivors report complete copies, but cannot compare them, so either may lack a write.
@@ -668,6 +758,9 @@ std::vector<Scenario> list_disk_scenarios() {
       {"rebuild_dead_disk_on_other_servers", rebuild_dead_disk_on_other_servers},
       {"refill_dead_disk_in_place", refill_dead_disk_in_place},
       {"refill_dead_disk_without_operator", refill_dead_disk_without_operator},
+      {"lose_disk_in_row_of_two", lose_disk_in_row_of_two},
+      {"postpone_refill_beside_lost_block", postpone_refill_beside_lost_block},
+      {"overlap_short_disk_outages", overlap_short_disk_outages},
       {"refill_before_survivors_merge", refill_before_survivors_merge},
       {"accept_loss_beside_failed_replica", accept_loss_beside_failed_replica},
       {"drain_disk_under_writes", drain_disk_under_writes},

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/mutation.h"
 #include "base/units.h"
@@ -78,9 +79,8 @@ void DiskPolicy::assess_absent_disks() {
       affected_servers.push_back(server_id);
     }
   }
-  absl::erase_if(absence_start_times_, [&](const auto& entry) {
-    return std::ranges::count(affected_servers, entry.first) == 0;
-  });
+  const Duration now = tracker_.get_running_time();
+  const auto previous_start_times = std::exchange(absence_start_times_, {});
   // So many disks have a common cause, and will probably return.
   const bool is_mass_outage =
       affected_servers.size() > std::max<std::size_t>(2, state_.get_map().servers.size() / 10);
@@ -101,22 +101,29 @@ void DiskPolicy::assess_absent_disks() {
     assessment.are_absent_disks_lost =
         std::min(absence, tracker_.get_running_time()) >= options_.failure_timeout &&
         std::ranges::none_of(view.get_disk_reports(), may_return);
-    const auto has_other_voters = [&](PartitionId partition_id) {
-      return tracker_.are_other_replicas_at_least(server_id, partition_id, CopyState::kIncomplete);
-    };
     // A refill leaves two members for a moment, so a transient error must not start one.
-    const Duration now = tracker_.get_running_time();
-    assessment.has_awaited_disk =
-        now - absence_start_times_.try_emplace(server_id, now).first->second < kMinRefillDelay &&
-        std::ranges::any_of(
-            view.get_disk_reports(),
-            [&](const proto::DiskReport& disk) {
-              return is_absent(disk) && disk.condition() != proto::DISK_FAILED &&
-                     get_directive(record, disk.disk_id()).goal() != proto::DISK_GOAL_REMOVE;
-            });
+    assessment.has_awaited_disk = false;
+    for (const proto::DiskReport& disk : view.get_disk_reports()) {
+      if (is_absent(disk)) {
+        const std::pair key(server_id, disk.disk_id());
+        const auto previous = previous_start_times.find(key);
+        const Duration start_time = previous == previous_start_times.end() ? now : previous->second;
+        absence_start_times_[key] = start_time;
+        assessment.has_awaited_disk |=
+            now - start_time < kMinRefillDelay && disk.condition() != proto::DISK_FAILED &&
+            get_directive(record, disk.disk_id()).goal() != proto::DISK_GOAL_REMOVE;
+      }
+    }
+    // The server joins its rows again only after the release, so it leaves all of them or none.
+    const auto can_leave_row = [&](PartitionId partition_id) {
+      const ServerSet& replicas = state_.get_map().rows[partition_id].replicas;
+      return (replicas.size() == kReplicaCount || !replicas.contains(server_id)) &&
+             tracker_.are_other_replicas_at_least(server_id, partition_id, CopyState::kComplete);
+    };
     assessment.may_refill = assessment.are_absent_disks_lost && !assessment.has_awaited_disk &&
                             !is_server_awaited && view.heartbeat.disk_heartbeat().can_refill() &&
-                            std::ranges::all_of(view.missing_partitions, has_other_voters);
+                            std::ranges::all_of(view.missing_partitions, can_leave_row) &&
+                            are_retained_copies_unneeded(server_id);
   }
 }
 

@@ -51,8 +51,8 @@ class DiskPolicy {
   const MonitorOptions& options_;
   /// By disk id.
   absl::btree_map<std::uint64_t, Suspect> suspects_;
-  /// By server id, the running time since which it has been up with an absent disk.
-  absl::btree_map<ServerId, Duration> absence_start_times_;
+  /// By server id and disk id, the running time since which the disk is absent and its server up.
+  absl::btree_map<std::pair<ServerId, std::uint64_t>, Duration> absence_start_times_;
   std::vector<ServerId> impaired_server_ids_;
 };
 

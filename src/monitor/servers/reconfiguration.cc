@@ -93,6 +93,10 @@ ServerSet Reconfiguration::get_survivors(PartitionId partition_id) const {
 
 bool Reconfiguration::must_refill_in_place(PartitionId partition_id) const {
   const ServerSet& replicas = map_.rows[partition_id].replicas;
+  // A single replica is a majority of its row, and would acknowledge writes alone.
+  if (replicas.size() < kReplicaCount) {
+    return false;
+  }
   return std::ranges::any_of(replicas, [&](ServerId server_id) {
     return tracker_.get_view(server_id).assessment.may_refill &&
            tracker_.is_copy_lost(server_id, partition_id) && tracker_.is_up(server_id) &&
@@ -106,7 +110,7 @@ bool Reconfiguration::must_refill_in_place(PartitionId partition_id) const {
 void Reconfiguration::remove_lost_replica(PartitionId partition_id) {
   const ServerSet survivors = get_survivors(partition_id);
   // The move makes two survivors merge from each other, after which each has every write.
-  if (survivors.size() > 1 && !is_mutated("r10_refill_before_survivors_merge")) {
+  if (!is_mutated("r10_refill_before_survivors_merge")) {
     edit_row(partition_id, {map_.rows[partition_id].replicas, survivors, draft_.get_next_epoch()});
   } else {
     edit_row(partition_id, {.replicas = survivors});
