@@ -3,12 +3,13 @@
 import contextlib
 import socket
 import time
+from pathlib import Path
 
 import nbd
 import pytest
 from api_client import ApiClient
 from dev_cluster import MIB, wait_until
-from verified_load import NEW_BLOCK, connect_nbd, write_range
+from verified_load import NEW_BLOCK, connect_nbd, wait_for_export, write_range
 
 WORKER_COUNT = 64
 KEY_HEADER = {"Idempotency-Key": "1"}
@@ -273,3 +274,23 @@ def test_repeated_detach_spares_a_later_migration(cluster, api):
     handle = connect_nbd(cluster.attach_volume("disk", "--migrate", *second_gateway))
     assert send_detach() == 200
     write_range(handle, 0, NEW_BLOCK)
+
+
+def test_repetitions_outlast_a_reboot_of_the_gateway(cluster, api):
+    def send_request(action):
+        return send_with_key(api, f"POST /v1/volumes/disk/{action}", gateway="gateway-1")
+
+    cluster.create_volume("disk", MIB)
+    assert send_request("attach") == 200
+    uri = cluster.query_json("volume", "info", "disk")["address"]
+    cluster.kill_processes("gateway-1")
+    assert send_request("detach") == 503
+    # The rename keeps the new lock from reusing the inode.
+    runtime_directory = Path(cluster.read_config()["runtime_directory"])
+    (runtime_directory / "gateway-1").rename(runtime_directory / "previous")
+    cluster.start_processes("gateway-1")
+    write_range(wait_for_export(uri), 0, NEW_BLOCK)
+    for action in ("attach", "detach"):
+        wait_until(lambda action=action: send_request(action) != 503, "the gateway answers")
+        assert send_request(action) == 200
+    assert cluster.query_json("volume", "info", "disk")["holder"] is None

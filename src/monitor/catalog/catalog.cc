@@ -156,7 +156,7 @@ Result<proto::VolumeInfo> get_volume(const ChangeDraft& draft, LeaseTable& lease
     info.set_is_holder_silent(!info.holder().empty() && leases.is_holder_silent(volume, now));
     for (const proto::ExportRecord& record : volume.exports()) {
       if (record.phase() != proto::PHASE_ENDED) {
-        (*info.mutable_session_ids())[record.gateway().name()] = record.session_id();
+        (*info.mutable_session_ids())[record.gateway().name()] = record.first_session_id();
       }
     }
     return info;

@@ -81,6 +81,7 @@ void begin_export_session(const ChangeDraft& draft, proto::VolumeRecord& volume,
   record->mutable_gateway()->set_lock_id(lock_id);
   record->set_phase(proto::PHASE_RESERVED);
   record->set_session_id(draft.get_next_sequence());
+  record->set_first_session_id(record->session_id());
 }
 
 void end_export_sessions(proto::VolumeRecord& volume) {
