@@ -302,9 +302,8 @@ Result<void> check_has_voters(const ClusterState& state) {
 /// Blank servers are a commit quorum for an erased etcd. Their volumes must not get the ids of the
 /// lost state, which a recovery brings back. An erased etcd is always finalized.
 void randomize_first_volume_id(Leader& leader, ChangeDraft& draft) {
-  const ClusterState& state = draft.get_state();
-  if (leader.get_options().has_random_volume_ids && state.is_finalized() &&
-      state.get_last_volume_id() == 0) {
+  if (leader.get_options().has_random_volume_ids && draft.get_state().is_finalized() &&
+      draft.get_last_volume_id() == 0) {
     draft.skip_volume_ids((std::uint64_t{1} << 40U) + (leader.generate_random() >> 24U));
   }
 }

@@ -53,6 +53,7 @@ class ChangeDraft {
   [[nodiscard]] bool has_command(std::uint64_t token) const;
   /// Ignores token 0.
   void add_command(std::uint64_t token);
+  [[nodiscard]] VolumeId get_last_volume_id() const { return last_volume_id_; }
   VolumeId allocate_volume_id() { return ++last_volume_id_; }
   void skip_volume_ids(std::uint64_t count) { last_volume_id_ += count; }
   std::uint64_t allocate_revision() { return ++last_revision_; }
