@@ -10,6 +10,9 @@ Found by an independent review of the tests, run by a model.
 | Tests released a port and bound it again. | They count ports outside the kernel's range, on the cluster's own address. |
 | `python3-fusepy` loads libfuse2 without depending on it, so five test files failed on a clean machine. | The package is in `scripts/packages.txt`. |
 | Other tests' flushes can hold a request on the shared disk for over 2 s, which status truly reports. | `test_healthy_cluster_under_full_load_has_no_findings` runs alone, unchanged. |
-| `test_memory_and_restart_time_level_off` judged one sample of the resident memory, which on a loaded machine varies by 2 MiB or more between rounds. It failed once, 0.5 MiB over its limit. Three runs of 30 rounds and twelve of 16 showed no leak. | It runs three more rounds, and applies the same limit to the lowest of the last four samples. Memory that had leaked by the twelfth round still fails it. Why that run's memory rose steadily was not found. |
 
 **Open:** several tests still assert on measured time, memory or bytes.
+
+`test_memory_and_restart_time_level_off` failed once on a loaded machine, 0.5 MiB over its limit of 4 MiB, after a steady rise
+whose cause was not found. In a longer run, one sample exceeded the limit and later ones were up to 3.4 MiB lower. A replacement
+that judged the lowest of four samples was withdrawn, because an independent check, run by a model, found it less strict.

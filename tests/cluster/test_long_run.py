@@ -6,9 +6,7 @@ from pathlib import Path
 from dev_cluster import MIB, run_command
 
 VOLUME_BYTES = 32 * MIB
-# A sample includes the buffers of requests and repairs that have just run, which a leak outlasts.
-FINAL_ROUND_COUNT = 4
-ROUND_COUNT = 11 + FINAL_ROUND_COUNT
+ROUND_COUNT = 12
 WARM_UP_ROUND_COUNT = 4
 WRITES_PER_ROUND = 25_000
 # 21 bytes for each write after the warm-up, which is less than any record of that write.
@@ -55,11 +53,9 @@ def test_memory_and_restart_time_level_off(start_cluster, start_load):
     assert cluster.get_status()["epoch"] >= first_epoch + ROUND_COUNT
     for name, samples in resident_bytes.items():
         limit = max(samples[:WARM_UP_ROUND_COUNT]) + MAX_MEMORY_GROWTH_BYTES
-        assert min(samples[-FINAL_ROUND_COUNT:]) <= limit, f"{name}: resident_bytes={samples}"
+        assert samples[-1] <= limit, f"{name}: resident_bytes={samples}"
     limit = max(restart_cpu_seconds[:WARM_UP_ROUND_COUNT]) + MAX_RESTART_GROWTH_CPU_SECONDS
-    assert max(restart_cpu_seconds[-FINAL_ROUND_COUNT], restart_cpu_seconds[-1]) <= limit, (
-        restart_cpu_seconds
-    )
+    assert restart_cpu_seconds[-1] <= limit, restart_cpu_seconds
     cluster.start_processes("server-1")
     load.finish_and_verify()
     cluster.check_replicas_identical()

@@ -10,6 +10,7 @@ source "$(dirname "$0")/../../scripts/common.sh"
 readonly STAGES=(
   "--scenario directed --seeds 1"
   "--scenario reconnect_stale_clients --seeds 60"
+  "--scenario start_server_from_copied_disks --seeds 100"
   "--scenario random --seeds 100"
   "--scenario directed --seed 2 --seeds 9"
   "--scenario random --seed 101 --seeds 900"

@@ -133,6 +133,10 @@ void InboundConnection::handle_partial_frame(const PartialFrame& frame) {
 }
 
 void InboundConnection::answer_negotiation(const Frame& request) {
+  // A frame that arrived in pieces may have been charged.
+  if (admission_) {
+    admission_->release_request(admission_->admit_request(request).value_or(0));
+  }
   const PeerDescription peer = decode_negotiation(request.message);
   caller_.release = peer.release;
   process_id_ = peer.process_id;
