@@ -78,10 +78,10 @@ void Server::handle_registration(const Result<RegisteredIncarnation>& registrati
   } else if (host_) {
     host_->follow_registration(registration->incarnation);
   } else {
-    host_.emplace(ReplicaHost::Environment{context_, options_, disks_, registrar_, monitors_,
-                                           uploader_, view_, counters_, recorder_},
-                  *registration,
-                  [this](const Error& error) { exit_server(tl::unexpected(error)); });
+    host_ = std::make_unique<ReplicaHost>(
+        ReplicaHost::Environment{context_, options_, disks_, registrar_, monitors_, uploader_,
+                                 view_, counters_, recorder_},
+        *registration, [this](const Error& error) { exit_server(tl::unexpected(error)); });
     startup_guard_.release_address();
     if (Result<void> started = host_->start_serving(); !started) {
       exit_server(std::move(started));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 
 #include "base/result.h"
 #include "protocol/probes/link_prober.h"
@@ -51,7 +51,8 @@ class Server {
   ArchiveUploader uploader_;
   CommitVoter commit_voter_;
   Registrar registrar_;
-  std::optional<ReplicaHost> host_;
+  /// On the heap, so that AddressSanitizer detects a callback that runs after its destruction.
+  std::unique_ptr<ReplicaHost> host_;
   LinkProber link_prober_;
   Timer exit_timer_;
 };

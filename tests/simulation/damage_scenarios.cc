@@ -151,6 +151,37 @@ void rebuild_with_lost_blocks(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// A clean stop begins while the store reads damaged blocks for a peer. The read ends before the
+/// process does, and AddressSanitizer detects an access to the destroyed services.
+void stop_during_fetch_of_damaged_blocks(Scheduler& scheduler) {
+  Parameters parameters = generate_one_partition_parameters(scheduler, kReplicaCount);
+  parameters.workload.region_count = 1;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  scheduler.run_for(5s);
+  simulation.workload.get_statistics().is_corruption_possible = true;
+  for (ServerNode* server : shuffle_replicas(simulation)) {
+    flip_bits(server->get_disks().front(), parameters, simulation.random, FlipTarget::kGuestData,
+              1);
+  }
+  ServerNode& source = *shuffle_replicas(simulation).front();
+  slow_down_disks(simulation, source, 20ms);
+  simulation.environment.message_observer = [&](Node& node, MethodId method_id, bool is_reply) {
+    if (&node == &source && method_id == kFetchBlocks.id && !is_reply) {
+      scheduler.schedule_event(1ms, [&] {
+        set_separated_from_monitors(simulation, source, true);
+        source.stop_cleanly();
+      });
+    }
+  };
+  start_scrub(simulation);
+  simulation.cluster.wait_until("the source has exited", [&] { return !source.is_running(); });
+  simulation.environment.message_observer = nullptr;
+  simulation.cluster.remove_faults();
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  simulation.require_convergence();
+}
+
 Result<Buffer> read_first_region(Simulation& simulation, Volume& volume) {
   const GuestOperation read =
       get_first_volume(simulation).volume.cover_regions(OperationKind::kRead).front();
@@ -243,6 +274,7 @@ std::vector<Scenario> list_damage_scenarios() {
           {"lose_index_pages_of_pending_write", lose_index_pages_of_pending_write},
           {"seal_folded_and_incomplete_copies", compare_folded_and_incomplete_copies<false>},
           {"merge_folded_and_incomplete_copies", compare_folded_and_incomplete_copies<true>},
+          {"stop_during_fetch_of_damaged_blocks", stop_during_fetch_of_damaged_blocks},
           {"rebuild_with_lost_blocks", rebuild_with_lost_blocks}};
 }
 

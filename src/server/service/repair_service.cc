@@ -231,7 +231,8 @@ void RepairService::read_blocks(const proto::FetchBlocksRequest& request, Respon
       ranges.size(),
       [&](std::size_t index, Callback<ChunkFragment> finish) {
         (*store)->read_fragment(key, layers, ranges[index], mode,
-                                get_io_context(get_urgency(request)), std::move(finish));
+                                get_io_context(get_urgency(request)),
+                                context_.lifetime.guard(std::move(finish)));
       },
       [this, key,
        responder = std::move(responder)](Result<std::vector<ChunkFragment>> fragments) mutable {
