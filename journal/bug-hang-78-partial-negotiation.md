@@ -5,5 +5,8 @@
 - **Cause.** The frame was charged to the memory budget as a partial one, and its answer did not end that charge. The
   keepalive timer later discarded a partial frame that no longer existed.
 - **Fix.** The answer ends the charge.
-- **Test.** `wire_fuzzer` with the input `LAQAAQEEAAIABQX7/f4AIPw=` (Base64). There is no unit test yet.
+- **Test.** `MemoryBudgetTest.ReleasesMemoryOfNegotiationThatArrivedInPieces`, and `wire_fuzzer` with the input
+  `LAQAAQEEAAIABQX7/f4AIPw=` (Base64).
+- **Elsewhere.** By the code, every other end of a frame either admits it or closes the connection, which ends the charge. So does
+  every end of an NBD or vhost-user request.
 - **Cost.** None.

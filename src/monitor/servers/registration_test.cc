@@ -37,6 +37,30 @@ TEST_F(RegistrationTest, RefusesSkippedIncarnationAndInvalidId) {
   EXPECT_EQ(get_error_code(commit_registration(request)), ErrorCode::kInvalidArgument);
 }
 
+TEST_F(RegistrationTest, RestartAfterCompletedTakeoverDoesNotDelayTheNextTakeover) {
+  const auto try_start_machine = [&](const std::string& address) {
+    proto::GetRegistrationRequest request;
+    request.set_server_id(1);
+    request.set_address(address);
+    const auto registration =
+        commit_edit([&](ChangeDraft& draft) { return get_registration(draft, tracker, request); });
+    return !registration->is_other_machine_live();
+  };
+  advance_time(20s, {1});
+  ASSERT_TRUE(try_start_machine("second:7400"));
+  proto::RegisterServerRequest takeover = make_restart(1);
+  takeover.set_address("second:7400");
+  ASSERT_TRUE(commit_registration(takeover));
+
+  ASSERT_TRUE(try_start_machine("second:7400"));
+  advance_time(20s, {1});
+  EXPECT_TRUE(try_start_machine("third:7400"));
+
+  // A restart during a takeover does delay the next one.
+  ASSERT_TRUE(try_start_machine("second:7400"));
+  EXPECT_FALSE(try_start_machine("third:7400"));
+}
+
 TEST_F(RegistrationTest, RefusesDiskBehindHighestHeartbeat) {
   report_position(9);
   report_position(8);

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "protocol/messages/block_messages.h"
 #include "protocol/messages/server_methods.h"
+#include "protocol/messages/upgrade_methods.h"
 #include "protocol/rpc/test_support.h"
 #include "sim/test_support.h"
 
@@ -122,6 +123,28 @@ TEST_F(MemoryBudgetTest, RevokesMemoryOfStalledFrameAndAnswersIt) {
   scheduler.run_for(1s);
   EXPECT_EQ(code, ErrorCode::kOverloaded);
   EXPECT_EQ(send_requests(channel, kGetServerMap.id, {}, 1), 1);
+}
+
+TEST_F(MemoryBudgetTest, ReleasesMemoryOfNegotiationThatArrivedInPieces) {
+  struct ReplyCounter : FrameHandler {
+    void handle_frame(Frame& frame) override {
+      reply_count += frame.header.type == FrameType::kReply ? 1 : 0;
+    }
+    void handle_failure(const Error& error) override { ADD_FAILURE() << error.message; }
+
+    int reply_count = 0;
+  } counter;
+  FrameStream stream(context, context.network.connect("server:1"), counter);
+  stream.send_frame({FrameType::kRequest, kNegotiate.id, 1},
+                    {{}, Buffer::allocate_zeroed(kMaxDataBytes)});
+  ASSERT_TRUE(scheduler.run_until([&] { return budget->get_used_bytes() > kMaxDataBytes; }));
+  ASSERT_TRUE(scheduler.run_until([&] { return counter.reply_count == 1; }));
+  EXPECT_EQ(budget->get_used_bytes(), 0);
+
+  // The next request must not inherit the negotiation's charge.
+  stream.send_frame({FrameType::kRequest, kWriteBlocks, 2}, {});
+  ASSERT_TRUE(scheduler.run_until([&] { return !responders.empty(); }));
+  EXPECT_LT(budget->get_used_bytes(), kBlockBytes);
 }
 
 TEST_F(MemoryBudgetTest, BoundsTheUnansweredMapRequestsOfOnePeer) {
