@@ -101,7 +101,11 @@ Result<void> serve_until_signal(GatewayEnvironment& environment, const Arguments
     return forward_error(signal_watcher);
   }
   // From here on a SIGTERM passes the connections on. Their holder exits once this gateway listens.
-  environment.resources.handoff.collect_connections();
+  environment.resources.handoff.collect_connections([&](SuspendedConnection& connection) {
+    if (connection.session.export_state().record().protocol() == proto::PROTOCOL_VHOST_USER) {
+      environment.resources.keeper.add_connection(connection);
+    }
+  });
   const Result<std::string> address =
       gateway->listen(get_gateway_control_address(config.runtime_directory, name));
   if (!address) {

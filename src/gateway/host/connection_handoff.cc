@@ -7,6 +7,7 @@
 #include <array>
 #include <csignal>
 #include <filesystem>
+#include <utility>
 
 #include "base/byte_codec.h"
 #include "gateway/exports/client_ledger.h"
@@ -58,6 +59,12 @@ std::vector<int> list_descriptors(const SuspendedConnection& connection) {
 
 }  // namespace
 
+void SuspendedConnection::remove_kept_copy() {
+  if (copy_removal_task) {
+    std::exchange(copy_removal_task, nullptr)();
+  }
+}
+
 Result<void> send_connection(int socket, const SuspendedConnection& connection) {
   std::string message;
   StringWriter(message).write_fixed(static_cast<std::uint32_t>(connection.session.ByteSizeLong()));
@@ -101,6 +108,8 @@ void ConnectionHandoff::add_connection(SuspendedConnection connection) {
 }
 
 Result<void> ConnectionHandoff::leave_connections(const std::string& control_path) {
+  // The successor must not receive a connection from both children.
+  std::ranges::for_each(connections_, &SuspendedConnection::remove_kept_copy);
   std::erase_if(connections_, is_closed);
   if (connections_.empty()) {
     return {};
@@ -167,9 +176,11 @@ std::string ConnectionHandoff::get_keeper_path() const {
   return std::filesystem::path(path_).replace_filename("keeper.sock");
 }
 
-void ConnectionHandoff::collect_connections() {
+void ConnectionHandoff::collect_connections(absl::FunctionRef<void(SuspendedConnection&)> visitor) {
   collect_from_socket(path_);
   collect_from_socket(get_keeper_path());
+  const std::scoped_lock lock(mutex_);
+  std::ranges::for_each(connections_, visitor);
 }
 
 void ConnectionHandoff::collect_from_socket(const std::string& path) {
@@ -198,6 +209,7 @@ std::vector<SuspendedConnection> ConnectionHandoff::take_connections(
     return get_export_key(previous) != get_export_key(state) || !is_same_session(previous, state) ||
            previous.record().protocol() != state.record().protocol();
   });
+  std::ranges::for_each(taken, &SuspendedConnection::remove_kept_copy);
   std::vector result(std::move_iterator(taken.begin()), std::move_iterator(taken.end()));
   connections_.erase(taken.begin(), taken.end());
   return result;
@@ -205,6 +217,7 @@ std::vector<SuspendedConnection> ConnectionHandoff::take_connections(
 
 void ConnectionHandoff::close_connections() {
   const std::scoped_lock lock(mutex_);
+  std::ranges::for_each(connections_, &SuspendedConnection::remove_kept_copy);
   connections_.clear();
 }
 

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "gateway/nbd/nbd_session.pb.h"
+#include "io/event_loop.h"
 #include "io/file_descriptor.h"
 
 namespace kobalt {
@@ -17,6 +20,11 @@ struct SuspendedConnection {
   proto::NbdSession session;
   /// Only for vhost-user, and even then it may be closed.
   FileDescriptor back_end_channel;
+  /// Set while the ConnectionKeeper has a copy.
+  Task copy_removal_task;
+
+  /// Must precede any read from the connection, any write to it, and its close.
+  void remove_kept_copy();
 };
 
 /// Both block, and use a Unix stream socket.
@@ -43,10 +51,10 @@ class ConnectionHandoff {
   void serve_successor(int listener, const std::string& control_path) const;
 
   /// Receives the predecessor's connections, if there are any, also from the child of its
-  /// ConnectionKeeper. Blocks.
-  void collect_connections();
+  /// ConnectionKeeper, and then passes each to `visitor`. Blocks.
+  void collect_connections(absl::FunctionRef<void(SuspendedConnection&)> visitor);
   [[nodiscard]] std::string get_keeper_path() const;
-  /// Removes and returns the connections that are entitled to this export.
+  /// Removes and returns the connections that are entitled to this export. They have no kept copy.
   std::vector<SuspendedConnection> take_connections(const proto::LocalExport& state);
   void close_connections();
 

@@ -29,6 +29,13 @@ Result<void> send_header(int socket, const MessageHeader& header) {
   return send_with_descriptors(socket, std::as_bytes(std::span(&header, 1)), {});
 }
 
+Result<void> send_addition(int socket, std::uint64_t connection_id,
+                           const SuspendedConnection& connection) {
+  return send_header(socket, {connection_id, 1}).and_then([&] {
+    return send_connection(socket, connection);
+  });
+}
+
 Result<pid_t> spawn_child(int channel, int listener, std::string path) {
   posix_spawn_file_actions_t actions{};
   ::posix_spawn_file_actions_init(&actions);
@@ -52,25 +59,49 @@ Result<pid_t> spawn_child(int channel, int listener, std::string path) {
 
 }  // namespace
 
-std::uint64_t ConnectionKeeper::add_connection(const SuspendedConnection& connection) {
-  const std::scoped_lock lock(mutex_);
-  const MessageHeader header{++last_connection_id_, 1};
-  const Result<void> sent =
-      (channel_.is_open() ? Result<void>() : start_child())
-          .and_then([&] { return send_header(channel_.get_number(), header); })
-          .and_then([&] { return send_connection(channel_.get_number(), connection); });
-  if (!sent) {
-    kill_child(sent.error());
+void ConnectionKeeper::add_connection(SuspendedConnection& connection) {
+  SuspendedConnection copy{FileDescriptor(::dup(connection.socket.get_number())),
+                           connection.session,
+                           FileDescriptor(::dup(connection.back_end_channel.get_number()))};
+  if (!copy.socket.is_open()) {
+    spdlog::warn(
+        "an idle vhost-user connection may not survive a crash: cannot duplicate its socket");
+    return;
   }
-  return header.connection_id;
+  const std::scoped_lock lock(mutex_);
+  const std::uint64_t connection_id = ++last_connection_id_;
+  if (channel_.is_open()) {
+    if (const Result<void> sent = send_addition(channel_.get_number(), connection_id, copy);
+        !sent) {
+      kill_child(sent.error());
+    }
+  }
+  connections_.emplace(connection_id, std::move(copy));
+  connection.copy_removal_task = [this, connection_id] { remove_connection(connection_id); };
+  ensure_child();
 }
 
 void ConnectionKeeper::remove_connection(std::uint64_t connection_id) {
   const std::scoped_lock lock(mutex_);
+  connections_.erase(connection_id);
   if (!channel_.is_open()) {
     return;
   }
   if (const Result<void> sent = send_header(channel_.get_number(), {connection_id, 0}); !sent) {
+    kill_child(sent.error());
+    ensure_child();
+  }
+}
+
+void ConnectionKeeper::ensure_child() {
+  if (channel_.is_open() || connections_.empty()) {
+    return;
+  }
+  Result<void> sent = start_child();
+  for (auto entry = connections_.begin(); sent && entry != connections_.end(); ++entry) {
+    sent = send_addition(channel_.get_number(), entry->first, entry->second);
+  }
+  if (!sent) {
     kill_child(sent.error());
   }
 }

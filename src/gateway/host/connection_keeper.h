@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <string>
 
@@ -20,16 +21,17 @@ class ConnectionKeeper {
   /// The successor collects the connections at `path`, a socket path in a private directory.
   explicit ConnectionKeeper(std::string path) : path_(std::move(path)) {}
 
-  /// Returns the id for remove_connection. After a failure, which it logs, the child has no
-  /// connection.
-  std::uint64_t add_connection(const SuspendedConnection& connection);
-  /// Must precede any read from the connection, and its close.
-  void remove_connection(std::uint64_t connection_id);
+  /// Keeps a copy until SuspendedConnection::remove_kept_copy. A child that has exited or stalled
+  /// is replaced. If that fails, which is logged, the next addition tries again.
+  void add_connection(SuspendedConnection& connection);
 
   /// Follows the gateway's messages until it exits, and then waits for its successor.
   static void run_child(const std::string& path);
 
  private:
+  void remove_connection(std::uint64_t connection_id);
+  /// Starts a child and sends it all connections, unless one is running or there are none.
+  void ensure_child();
   Result<void> start_child();
   void kill_child(const Error& cause);
 
@@ -38,6 +40,8 @@ class ConnectionKeeper {
   /// Open while the child runs.
   FileDescriptor channel_;
   pid_t child_pid_ = 0;
+  /// Duplicates of what the child holds, by connection id.
+  std::map<std::uint64_t, SuspendedConnection> connections_;
   std::uint64_t last_connection_id_ = 0;
 };
 

@@ -58,12 +58,13 @@ class VhostSocketServer final : public ExportServer {
     *connection.session.mutable_export_state() = state_;
     *connection.session.mutable_client() = idle.client;
     connection.session.set_output(std::move(idle.pending_reply));
-    const std::uint64_t connection_id = keeper_.add_connection(connection);
-    return [this, connection_id, connection = std::move(connection)]() mutable {
-      keeper_.remove_connection(connection_id);
+    keeper_.add_connection(connection);
+    return [this, connection = std::move(connection)]() mutable {
       // The keeper's child may have failed, or have received the same signal.
       if (is_suspended_) {
         handoff_.add_connection(std::move(connection));
+      } else {
+        connection.remove_kept_copy();
       }
     };
   }
