@@ -24,7 +24,8 @@ is copied once, when the request starts.
   a session whose front end has not read the size reports a change.
 - UEFI firmware ignores the size limits of the device, so a request of any size runs in pieces of 8 MiB.
 - A front end can truncate its memory file, and the resulting SIGBUS would end every guest's gateway. Requiring a
-  sealed file would exclude hugetlbfs. The handler replaces that mapping with zeros.
+  sealed file would exclude hugetlbfs. The handler replaces that mapping with zeros, and
+  [the session ends](bug-data-74-guest-memory-fault.md).
 
 ## Memory for the whole gateway
 

@@ -26,7 +26,11 @@ Connection::Connection(LinuxEventLoop& loop, Executor& executor, const DiskIdent
       client_(std::move(client)),
       idle_handler_(std::move(idle_handler)),
       close_handler_(std::move(close_handler)),
-      session_(loop, executor, identity) {
+      session_(loop, executor, identity, [this] {
+        close_connection(
+            {ErrorCode::kProtocolError,
+             "SIGBUS in the guest's memory: its file was truncated or has no free page"});
+      }) {
   expect_header();
 }
 

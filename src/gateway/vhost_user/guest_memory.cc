@@ -31,7 +31,8 @@ Result<void> GuestMemory::add_region(const RegionDescription& description,
     return make_error(ErrorCode::kProtocolError, "the memory exceeds {} regions or {} bytes",
                       kMaxRegionCount, kMaxMappedBytes);
   }
-  return SharedMapping::map_file(file, {description.size_bytes, description.file_offset_bytes})
+  return SharedMapping::map_file(file, {description.size_bytes, description.file_offset_bytes},
+                                 fault_flag_)
       .map([&](SharedMapping mapping) {
         regions_.insert(regions_.begin(), {description, std::move(mapping)});
         ++revision_;
@@ -83,7 +84,7 @@ bool GuestMemory::visit_parts(std::span<const GuestRange> ranges, std::uint64_t 
     while (size_bytes > 0 && offset_bytes < range.size_bytes) {
       const std::uint64_t address = range.address + offset_bytes;
       const std::span<std::byte> bytes = find_bytes(&RegionDescription::guest_address, address);
-      if (bytes.empty()) {
+      if (bytes.empty() || has_faulted()) {
         return false;
       }
       const std::size_t part_bytes =
@@ -97,7 +98,7 @@ bool GuestMemory::visit_parts(std::span<const GuestRange> ranges, std::uint64_t 
     }
     offset_bytes -= range.size_bytes;
   }
-  return size_bytes == 0;
+  return size_bytes == 0 && !has_faulted();
 }
 
 bool GuestMemory::read_bytes(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,

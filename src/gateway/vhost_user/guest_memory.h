@@ -35,11 +35,19 @@ class GuestMemory {
   /// Changes whenever a result of find_front_end_range may have become invalid.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
 
+  /// Whether an access has failed. That access and all later ones may have read zeros or written
+  /// nothing, so check this after an access and before using its result. It is never reset.
+  [[nodiscard]] bool has_faulted() const {
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    return *fault_flag_;
+  }
+
   /// Returns null unless the range, in the front end's addresses, lies within one region.
   [[nodiscard]] std::byte* find_front_end_range(std::uint64_t address,
                                                 std::size_t size_bytes) const;
 
-  // These treat `ranges` as one buffer. They return false if it is too short or not mapped.
+  // These treat `ranges` as one buffer. They return false if it is too short or not mapped, and
+  // after a fault.
   [[nodiscard]] bool read_bytes(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,
                                 std::span<std::byte> destination) const;
   [[nodiscard]] bool write_bytes(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,
@@ -65,6 +73,7 @@ class GuestMemory {
   /// The latest first.
   std::vector<Region> regions_;
   std::uint64_t revision_ = 1;
+  FaultFlag fault_flag_ = std::make_shared<std::atomic<bool>>();
   Timer unmap_timer_;
 };
 

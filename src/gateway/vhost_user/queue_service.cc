@@ -69,6 +69,9 @@ void QueueService::serve_queue() {
       return;
     }
   }
+  if (context_.memory.has_faulted()) {
+    context_.fault_handler();
+  }
   if (stop_completion_ && (!runner_ || runner_->is_idle())) {
     if (queue_) {
       settings_.next_available_index = queue_->get_next_available_index();
@@ -80,8 +83,10 @@ void QueueService::serve_queue() {
 }
 
 void QueueService::break_queue(const Error& error) {
-  spdlog::warn("volume {}: the guest has broken queue {}: {}", context_.identity.name,
-               settings_.addresses.queue_index, error.message);
+  if (!context_.memory.has_faulted()) {
+    spdlog::warn("volume {}: the guest has broken queue {}: {}", context_.identity.name,
+                 settings_.addresses.queue_index, error.message);
+  }
   is_broken_ = true;
 }
 

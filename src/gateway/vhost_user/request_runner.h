@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -17,6 +18,8 @@ struct DeviceContext {
   const GuestMemory& memory;
   const DiskIdentity& identity;
   WriteOrder& write_order;
+  /// Runs whenever a queue finds that `memory` has faulted.
+  std::function<void()> fault_handler;
 };
 
 /// Carries out the requests of one virtqueue. A write's data is copied out of the guest's memory

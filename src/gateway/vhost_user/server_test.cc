@@ -117,6 +117,76 @@ TEST_P(VhostUserServerTest, SurvivesTruncationOfTheGuestsMemory) {
   EXPECT_TRUE(guest.receive_bytes().ends_with(encode_struct(std::uint64_t{kMaxQueueCount})));
 }
 
+/// The requests' data is in a second region, whose file can be truncated alone.
+class MemoryFaultTest : public VhostUserServerTest {
+ protected:
+  static constexpr GuestRange kData{kMemoryBytes, kSectorBytes};
+
+  MemoryFaultTest() { add_data_region(); }
+
+  void resize_data_file(off_t size_bytes) const {
+    ASSERT_EQ(::ftruncate(data_file.get_number(), size_bytes), 0);
+  }
+
+  void add_data_region() {
+    resize_data_file(kBlockBytes);
+    ASSERT_EQ(::pwrite(data_file.get_number(), "x", 1, 0), 1);
+    const RegionDescription region{.guest_address = kMemoryBytes,
+                                   .size_bytes = kBlockBytes,
+                                   .front_end_address = kMemoryBytes};
+    guest.send_request(RequestType::kAddMemoryRegion,
+                       encode_struct(std::uint64_t{0}) + encode_struct(region),
+                       {data_file.get_number()});
+  }
+
+  void reconnect_after_close() {
+    const TimePoint deadline = loop->get_time() + std::chrono::seconds(30);
+    while (server.get_connection_count() > 0) {
+      ASSERT_LT(loop->get_time(), deadline);
+      loop->run_once(std::chrono::milliseconds(10));
+    }
+    guest.connect_to(server);
+    // The region stays mapped for some seconds after start_device has removed it.
+    add_data_region();
+    guest.start_device(get_features());
+    complete_requests();
+  }
+
+  FileDescriptor data_file{::memfd_create("data", 0)};
+};
+
+TEST_P(MemoryFaultTest, WriteStoresNothingAndIsRepeatedAfterReconnecting) {
+  volume.contents[0] = 'v';
+  resize_data_file(0);
+  submit_request(0, VIRTIO_BLK_T_OUT, 0, kData);
+  complete_requests();
+  EXPECT_EQ(volume.contents[0], 'v');
+  ASSERT_EQ(get_used_count(), 0);
+
+  reconnect_after_close();
+  EXPECT_EQ(get_used_count(), 1);
+  EXPECT_EQ(get_status(0), VIRTIO_BLK_S_OK);
+  EXPECT_EQ(volume.contents[0], 'x');
+}
+
+TEST_P(MemoryFaultTest, ReadStaysPendingThroughAStopAndIsRepeatedAfterReconnecting) {
+  volume.contents[0] = 'v';
+  submit_request(0, VIRTIO_BLK_T_IN, 0, kData);
+  resize_data_file(0);
+  complete_requests();
+  ASSERT_EQ(get_used_count(), 0);
+  guest.send_request(RequestType::kGetQueueBase, encode_struct(QueueValue{}));
+  EXPECT_NE(guest.receive_bytes(), "");
+  guest.start_device(get_features());
+
+  reconnect_after_close();
+  EXPECT_EQ(get_used_count(), 1);
+  EXPECT_EQ(get_status(0), VIRTIO_BLK_S_OK);
+  char first_byte = 0;
+  ASSERT_EQ(::pread(data_file.get_number(), &first_byte, 1, 0), 1);
+  EXPECT_EQ(first_byte, 'v');
+}
+
 TEST_P(VhostUserServerTest, RepeatsExactlyTheIncompleteRequestsAfterReconnecting) {
   submit_request(0, VIRTIO_BLK_T_OUT, 0);
   submit_request(1, VIRTIO_BLK_T_OUT, 8);
@@ -227,6 +297,7 @@ TEST_P(VhostUserServerTest, RepeatsTheRequestWhoseCompletionACrashInterrupted) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EventIndex, VhostUserServerTest, ::testing::Bool());
+INSTANTIATE_TEST_SUITE_P(EventIndex, MemoryFaultTest, ::testing::Bool());
 
 }  // namespace
 }  // namespace kobalt::vhost_user

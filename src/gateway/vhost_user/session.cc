@@ -18,6 +18,9 @@ constexpr std::size_t kMaxConfigBytes = 256;
 constexpr Duration kSizeReportDelay = std::chrono::milliseconds(200);
 /// A front end starts its queues in turn, and does not say which ones its guest leaves unused.
 constexpr Duration kQueueStartTimeout = std::chrono::milliseconds(50);
+/// QEMU 7.2 mishandles a disconnect unless its device has completely started. So a fault is
+/// reported once the front end has been silent for this long, and not while the device is stopped.
+constexpr Duration kFaultReportDelay = std::chrono::seconds(1);
 
 struct ConfigRange {
   std::uint32_t offset_bytes;
@@ -34,15 +37,22 @@ FileDescriptor take_descriptor(Body& request) {
 
 }  // namespace
 
-Session::Session(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& identity)
+Session::Session(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& identity,
+                 Task fault_handler)
     : loop_(loop),
       memory_(loop),
       write_order_([this] { return is_recovering(); }, [this] { schedule_queues(); }),
-      context_{executor, memory_, identity, write_order_},
+      context_{executor, memory_, identity, write_order_, [this] { schedule_fault_report(); }},
       queue_start_timer_(loop),
-      size_report_timer_(loop) {}
+      size_report_timer_(loop),
+      fault_handler_(std::move(fault_handler)),
+      fault_report_timer_(loop) {}
 
 void Session::handle_request(RequestType type, Body request, Callback<Reply> callback) {
+  if (memory_.has_faulted()) {
+    fault_report_timer_.cancel();
+    schedule_fault_report();
+  }
   ByteReader reader(to_byte_span(request.payload));
   if (type != RequestType::kGetQueueBase) {
     schedule_size_report();
@@ -206,6 +216,16 @@ void Session::report_size() {
   if (back_end_channel_.is_open() && !is_idle() && reported_size_bytes_ != size_bytes) {
     const Header header{kConfigChangeRequest, kVersion, 0};
     ::send(back_end_channel_.get_number(), &header, sizeof(header), MSG_DONTWAIT | MSG_NOSIGNAL);
+  }
+}
+
+void Session::schedule_fault_report() {
+  if (!fault_report_timer_.is_pending()) {
+    fault_report_timer_.start(kFaultReportDelay, [this] {
+      if (!is_idle()) {
+        std::exchange(fault_handler_, nullptr)();
+      }
+    });
   }
 }
 

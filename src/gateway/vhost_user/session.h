@@ -14,8 +14,10 @@ class Session {
   /// Unset for a request that has no reply of its own.
   using Reply = std::optional<Body>;
 
-  /// `executor` and `identity` outlive the session.
-  Session(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& identity);
+  /// `executor` and `identity` outlive the session. After a fault in the guest's memory, the
+  /// session starts and completes no request, and `fault_handler` runs, which must destroy it.
+  Session(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& identity,
+          Task fault_handler);
 
   /// Runs when the front end turns out to be QEMU, and returns whether that may use the device.
   using GuestHandler = absl::AnyInvocable<bool()>;
@@ -44,6 +46,7 @@ class Session {
   Result<void> set_memory_table(ByteReader& reader, const Body& request);
   Result<Reply> read_config(ByteReader& reader);
   void report_size();
+  void schedule_fault_report();
   /// Whether a queue may still take a request that an earlier gateway has started.
   [[nodiscard]] bool is_recovering() const;
   void schedule_queues();
@@ -72,6 +75,8 @@ class Session {
   std::uint64_t reported_size_bytes_ = 0;
   Timer size_report_timer_;
   GuestHandler guest_handler_;
+  Task fault_handler_;
+  Timer fault_report_timer_;
 };
 
 }  // namespace kobalt::vhost_user

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <map>
 #include <mutex>
+#include <utility>
 
 namespace kobalt::vhost_user {
 namespace {
@@ -19,19 +20,24 @@ class MappingRegistry {
     return instance;
   }
 
-  void add_mapping(std::byte* start, std::size_t size_bytes) {
+  void add_mapping(std::byte* start, std::size_t size_bytes, FaultFlag fault_flag) {
     const std::scoped_lock lock(mutex_);
-    sizes_.emplace(start, size_bytes);
+    mappings_.emplace(start, Mapping{size_bytes, std::move(fault_flag)});
   }
 
   void unmap_pages(std::byte* start) {
     std::unique_lock lock(mutex_);
-    const std::size_t size_bytes = sizes_.extract(start).mapped();
+    const std::size_t size_bytes = mappings_.extract(start).mapped().size_bytes;
     lock.unlock();
     ::munmap(start, size_bytes);
   }
 
  private:
+  struct Mapping {
+    std::size_t size_bytes;
+    FaultFlag fault_flag;
+  };
+
   MappingRegistry() {
     struct sigaction action{};
     action.sa_flags = SA_SIGINFO;
@@ -46,23 +52,27 @@ class MappingRegistry {
 
   bool replace_with_zeros(std::byte* address) {
     const std::scoped_lock lock(mutex_);
-    const auto next = sizes_.upper_bound(address);
-    if (next == sizes_.begin()) {
+    const auto next = mappings_.upper_bound(address);
+    if (next == mappings_.begin()) {
       return false;
     }
-    const auto [start, size_bytes] = *std::prev(next);
-    return address < start + size_bytes &&
-           ::mmap(start, size_bytes, PROT_READ | PROT_WRITE,
+    const auto& [start, mapping] = *std::prev(next);
+    if (address >= start + mapping.size_bytes) {
+      return false;
+    }
+    *mapping.fault_flag = true;
+    return ::mmap(start, mapping.size_bytes, PROT_READ | PROT_WRITE,
                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0) != MAP_FAILED;
   }
 
   std::mutex mutex_;
-  std::map<std::byte*, std::size_t> sizes_;
+  std::map<std::byte*, Mapping> mappings_;
 };
 
 }  // namespace
 
-Result<SharedMapping> SharedMapping::map_file(const FileDescriptor& file, FileRange range) {
+Result<SharedMapping> SharedMapping::map_file(const FileDescriptor& file, FileRange range,
+                                              FaultFlag fault_flag) {
   struct stat status{};
   ::fstat(file.get_number(), &status);
   const auto file_bytes = static_cast<std::uint64_t>(status.st_size);
@@ -85,7 +95,8 @@ Result<SharedMapping> SharedMapping::map_file(const FileDescriptor& file, FileRa
   }
   // A core dump of the gateway must not hold its guests' memory.
   ::madvise(start, mapped_bytes, MADV_DONTDUMP);
-  MappingRegistry::get_instance().add_mapping(static_cast<std::byte*>(start), mapped_bytes);
+  MappingRegistry::get_instance().add_mapping(static_cast<std::byte*>(start), mapped_bytes,
+                                              std::move(fault_flag));
   SharedMapping mapping;
   mapping.pages_.reset(static_cast<std::byte*>(start), [](std::byte* pages) {
     MappingRegistry::get_instance().unmap_pages(pages);

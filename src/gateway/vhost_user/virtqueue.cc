@@ -63,7 +63,8 @@ bool Virtqueue::map_rings() {
     used_ = find_ring(*memory_, addresses.used_address, settings_.size * kFieldsPerUsedEntry,
                       alignof(std::uint32_t));
   }
-  return descriptors_ != nullptr && available_ != nullptr && used_ != nullptr;
+  return descriptors_ != nullptr && available_ != nullptr && used_ != nullptr &&
+         !memory_->has_faulted();
 }
 
 // The front end's base is of no use: after a crash it equals the used index.
@@ -79,6 +80,9 @@ Result<void> Virtqueue::recover_requests() {
     if (load_field(used_[field_index + kLengthHighField]) == kMovingHeadMark) {
       heads.push_back(load_field(used_[field_index + kLengthLowField]));
     }
+  }
+  if (memory_->has_faulted()) {
+    return make_error(ErrorCode::kProtocolError, "cannot read the rings");
   }
   std::vector<std::uint16_t> distinct_heads = heads;
   std::ranges::sort(distinct_heads);
@@ -210,7 +214,7 @@ std::optional<Descriptor> Virtqueue::read_descriptor(const std::optional<GuestRa
   copy_bytes({descriptors_ + index * sizeof(descriptor), sizeof(descriptor)}, bytes.data());
   // Keeps the compiler from reading the guest's copy again after a check.
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  return descriptor;
+  return memory_->has_faulted() ? std::nullopt : std::optional(descriptor);
 }
 
 bool Virtqueue::has_interrupted_requests() const {
