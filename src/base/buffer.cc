@@ -34,6 +34,9 @@ constexpr std::size_t kSharedBytesPerThread = std::size_t{56} << 20;
 /// small except for the frequent sizes of up to one block.
 constexpr std::size_t kCachedBytesPerClass = std::size_t{256} << 10;
 constexpr std::size_t kCachedSmallEntryCount = 256;
+/// The shared pool's capacity for each size class of up to one block. The heap reuses these sizes
+/// cheaply, so the pool need not keep all the buffers of a burst.
+constexpr std::size_t kSharedBytesPerSmallClass = std::size_t{512} << 10;
 /// Trimming returns the pages of these to the kernel, which free does only at the end of the heap.
 constexpr std::size_t kMinReturnedBytes = std::size_t{64} << 10;
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
@@ -113,6 +116,14 @@ class Buffer::Pool {
     }
   }
 
+  void flush_cache() {
+    for (FreeList& list : free_lists_) {
+      while (list.count > 0) {
+        get_shared_pool().release_entry(list.pop_entry());
+      }
+    }
+  }
+
   void trim_entries() { get_shared_pool().trim_entries(free_lists_); }
   static void enable_huge_pages() { get_shared_pool().enable_huge_pages(); }
 
@@ -154,7 +165,10 @@ class Buffer::Pool {
     void release_entry(Entry* entry) {
       const std::size_t size_bytes = get_class_bytes(entry->size_class);
       std::unique_lock lock(mutex_);
-      if (free_bytes_ + size_bytes > thread_count_ * kSharedBytesPerThread) {
+      const bool is_class_full =
+          size_bytes <= kBlockBytes &&
+          free_lists_[entry->size_class].count * size_bytes >= kSharedBytesPerSmallClass;
+      if (is_class_full || free_bytes_ + size_bytes > thread_count_ * kSharedBytesPerThread) {
         lock.unlock();
         destroy_entry(entry);
         return;
@@ -317,6 +331,8 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
   copy_bytes(bytes, buffer.data());
   return buffer;
 }
+
+void Buffer::flush_thread_cache() { Pool::get_instance().flush_cache(); }
 
 void Buffer::trim_pool() { Pool::get_instance().trim_entries(); }
 

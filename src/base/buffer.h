@@ -64,6 +64,9 @@ class Buffer {
   static Buffer allocate_zeroed(std::size_t size_bytes);
   static Buffer copy_from(ByteSpan bytes);
 
+  /// Moves this thread's cache to the shared pool, so that other threads use it while this sleeps.
+  static void flush_thread_cache();
+
   /// Frees the memory that stayed unused, in this thread's cache or in the shared pool, since the
   /// previous call. The cache holds at most 4 MiB, and the pool 56 MiB per thread.
   static void trim_pool();

@@ -90,6 +90,14 @@ TEST(BufferTest, ReusesMemoryThatExceedsTheCacheOfAnotherThread) {
   std::thread([&] { EXPECT_EQ(Buffer::allocate(kChunkBytes).data(), address); }).join();
 }
 
+TEST(BufferTest, ReusesTheFlushedCacheOfAnotherThread) {
+  Buffer::trim_pool();
+  Buffer::trim_pool();
+  const std::byte* const address = Buffer::allocate(kBlockBytes).data();
+  Buffer::flush_thread_cache();
+  std::thread([&] { EXPECT_EQ(Buffer::allocate(kBlockBytes).data(), address); }).join();
+}
+
 TEST(BufferTest, TrimKeepsUnusedBlocksOfMappedSlabReusable) {
   std::thread([] {
     // Removes the blocks from the heap that earlier tests have left in the shared pool.

@@ -245,6 +245,9 @@ bool LoopPool::poll_for_work(Lock& lock, TimePoint deadline) {
 
 void LoopPool::sleep_until_needed(Lock& lock, ThreadState& thread) {
   --awake_count_;
+  lock.unlock();
+  Buffer::flush_thread_cache();
+  lock.lock();
   const auto is_needed = [this] { return pending_wakeup_count_ > 0 || is_stopping_; };
   while (!wakeup_condition_.wait_for(lock, Buffer::kTrimInterval, is_needed)) {
     thread.trim_memory_if_due(lock, LinuxEventLoop::read_clock());

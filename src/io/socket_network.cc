@@ -15,7 +15,8 @@ constexpr std::size_t kReceiveBufferBytes = 256 * kKiB;
 
 SocketNetwork::SocketNetwork(LinuxEventLoop& loop)
     : loop_(loop),
-      receive_buffer_(Buffer::allocate(kReceiveBufferBytes)),
+      // Zeroing makes it resident, so that no later burst changes the size of the process.
+      receive_buffer_(Buffer::allocate_zeroed(kReceiveBufferBytes)),
       resolver_(std::make_shared<NameResolver>(loop, [](const std::string& address) {
         return resolve_address(address, NameLookup::kAllowed);
       })) {}
