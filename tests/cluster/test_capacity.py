@@ -170,6 +170,31 @@ def test_discards_of_parts_of_shared_blocks_succeed_on_a_full_cluster(start_clus
     assert is_snapshot_intact
 
 
+def test_replica_catches_up_after_partial_discards_have_used_their_reserve(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size=DISK_BYTES, partitions=16)
+    expected = bytearray(random.randbytes(CHUNK_BYTES))
+    handle = connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES))
+    write_range(handle, 0, bytes(expected))
+    cluster.run_kobalt("snapshot", "create", "disk@base")
+    fill_cluster(connect_nbd(cluster.create_and_attach_volume(GIB, "filler")))
+
+    def discard_block_prefixes():
+        for offset in range(0, CHUNK_BYTES, BLOCK_BYTES):
+            handle.trim(512, offset)
+            expected[offset : offset + 512] = bytes(512)
+
+    cluster.wait_until_healthy()
+    cluster.stop_processes("server-3")
+    with pytest.raises(nbd.Error, match="ENOSPC"):
+        discard_block_prefixes()
+    cluster.start_processes("server-3")
+    cluster.wait_until_healthy()
+    cluster.stop_processes("server-1")
+    size_bytes = (expected.rindex(bytes(512)) // BLOCK_BYTES + 1) * BLOCK_BYTES
+    is_correct = read_range(handle, 0, size_bytes) == expected[:size_bytes]
+    assert is_correct
+
+
 def test_rebuild_that_does_not_fit_waits_until_space_is_added(start_cluster):
     cluster = start_cluster(servers=4, disks=1, disk_size=DISK_BYTES, rebuild_delay="2s")
     cluster.create_volume("unused", GIB)

@@ -104,17 +104,3 @@ def test_block_status_after_a_crash_stores_nothing_for_empty_chunks(start_cluste
     with run_process("nbdinfo", "--map", "--totals", uri):
         has_grown = poll_until(lambda: get_used_bytes() > max_used_bytes, 60)
     check_symptom_absent(not has_grown, "the block status of an empty volume takes space")
-
-
-@mark_known_bug("HANG-77", is_strict=False)
-def test_replica_catches_up_after_partial_discards_have_used_their_reserve(cluster):
-    handle = create_written_volume(cluster, CHUNK_BYTES, written_bytes=CHUNK_BYTES)
-    cluster.run_kobalt("snapshot", "create", "disk@base")
-    fill_cluster(cluster)
-    cluster.wait_until_healthy()
-    cluster.stop_processes("server-3")
-    for offset in range(0, CHUNK_BYTES, BLOCK_BYTES):
-        wait_for_request(handle, handle.aio_trim(512, offset), TIMEOUT_SECONDS)
-    cluster.start_processes("server-3")
-    process = cluster.run_kobalt("wait", "--healthy", "--timeout=20s", check=False)
-    check_symptom_absent(process.returncode == 0, "server-3 does not catch up")

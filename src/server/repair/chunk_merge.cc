@@ -378,7 +378,7 @@ void merge_chunk(const ReplicaContext& context, const ChunkMergeRequest& request
                               .replicas.contains(context.options.server_id);
   if (request.space_policy == SpacePolicy::kKeepReserve && is_replica) {
     // It may have missed partial discards, which the other replicas stored in their reserve.
-    start_merge(SpacePolicy::kUseDiscardReserve, std::move(callback));
+    start_merge(SpacePolicy::kUseCatchUpReserve, std::move(callback));
   } else if (request.space_policy != SpacePolicy::kUseReserveOrOmitData) {
     start_merge(request.space_policy, std::move(callback));
   } else if (!is_replica) {

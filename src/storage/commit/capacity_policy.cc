@@ -15,8 +15,15 @@ struct PurposeLimits {
 
 /// By SpacePurpose. The last 2% of the data area holds the new copies of blocks that are being
 /// overwritten. Discards must leave room for data in a chunk table of fixed size.
-constexpr std::array<PurposeLimits, 8> kPurposeLimits = {
-    {{940, 75}, {930, 88}, {935, 88}, {950, 94}, {955, 94}, {965, 100}, {973, 100}, {980, 100}}};
+constexpr std::array<PurposeLimits, 9> kPurposeLimits = {{{940, 75},
+                                                          {930, 88},
+                                                          {935, 88},
+                                                          {938, 88},
+                                                          {950, 94},
+                                                          {955, 94},
+                                                          {965, 100},
+                                                          {973, 100},
+                                                          {980, 100}}};
 
 constexpr std::uint64_t kMaxCommitLogBytes = 256 << 10;
 /// With the largest mutation, covers how far a commit and the overlay can exceed their limits.

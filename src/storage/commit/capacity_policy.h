@@ -10,6 +10,7 @@ enum class SpacePurpose : std::uint8_t {
   kDiscard,
   kData,
   kPartialDiscard,
+  kCatchUp,
   kRepair,
   kSeal,
   kIndexPage,

@@ -127,6 +127,9 @@ enum class SpacePolicy : std::uint8_t {
   /// It may use the smallest part of the reserve. For the new copy of a block that is shared with a
   /// snapshot or an origin, and of which a guest discards a part.
   kUseDiscardReserve,
+  /// It may use slightly more. For a replica that fetches missed writes, with which the others may
+  /// have reached that limit.
+  kUseCatchUpReserve,
   /// It may use part of the reserve.
   kUseReserve,
   /// It may use a smaller part, which leaves room for the guests' overwrites of unknown blocks.

@@ -37,7 +37,8 @@ tl::unexpected<Error> make_table_full_error() {
 /// These differ only in their limit for new data.
 bool is_guest_policy(SpacePolicy space_policy) {
   return space_policy == SpacePolicy::kKeepReserve ||
-         space_policy == SpacePolicy::kUseDiscardReserve;
+         space_policy == SpacePolicy::kUseDiscardReserve ||
+         space_policy == SpacePolicy::kUseCatchUpReserve;
 }
 
 }  // namespace
@@ -368,6 +369,8 @@ Result<void> ChunkWriter::check_space(ChunkView& view, std::span<const LayerChan
   } else if (added_blocks > 0 && added_blocks <= replaced_blocks) {
     // An unknown block may have no space of its own, but replacing it is an overwrite.
     purpose = changes_versions ? SpacePurpose::kSeal : SpacePurpose::kRepair;
+  } else if (added_blocks > 0 && space_policy == SpacePolicy::kUseCatchUpReserve) {
+    purpose = SpacePurpose::kCatchUp;
   } else if (added_blocks > 0) {
     purpose = space_policy == SpacePolicy::kKeepReserve ? SpacePurpose::kData
                                                         : SpacePurpose::kPartialDiscard;
