@@ -1,4 +1,4 @@
-# DATA-67: `disk erase` trusted a restored or erased etcd (fixed in part)
+# DATA-67: `disk erase` trusted a restored or erased etcd
 
 **Found by** an independent test of the servers, run by a model. With an old backup of etcd, or an erased one and one blank server, the command zeroed
 every copy of acknowledged data while the other servers were down.
@@ -7,9 +7,10 @@ every copy of acknowledged data while the other servers were down.
 
 **Fix.** The command first fetches the map, which a leader sends only once a commit quorum has accepted its state. It also refuses while no server has a partition.
 
-**Cost.** Before three hosts have joined, erasing a disk needs `--cluster-is-gone`. So it does under a leader that has never had a commit quorum.
+Blank servers on three hosts pass both checks, as in [DATA-65](bug-data-65-volume-in-wiped-etcd.md). So an unlisted disk is erased only if the state
+records its random id as removed: in the record of a removed server, or in `removed_disk_ids`, to which a registration adds the disks that it drops.
 
-**Open.** Blank servers on three hosts form a working cluster in the erased etcd, as in [DATA-65](bug-data-65-volume-in-wiped-etcd.md). To it, the
-other disks look like those of removed servers. Telling them apart needs the disk's last commit, which only a replay of its log yields; that was not tried.
+**Cost.** Erasing needs `--cluster-is-gone` before three hosts have joined, under a leader that has never had a commit quorum, and for a disk that
+was never registered or that its server dropped before the upgrade was finalized. A server's record grows by 8 bytes per removed disk, up to 2 KiB.
 
-**Tests.** `test_erase_guard.py`, and the expected failure `test_erase_is_refused_by_the_cluster_of_three_blank_servers`.
+**Tests.** `test_erase_guard.py`, and `test_disk_is_drained_removed_and_erased`.

@@ -12,6 +12,24 @@ namespace {
 
 constexpr std::uint64_t kPieceBytes = kMiB;
 
+/// That the monitors do not list a disk proves nothing: blank servers can form a new cluster in an
+/// erased etcd.
+Result<void> check_disk_removed(Session& session, const DiskLabel& label) {
+  proto::ListDisksRequest request;
+  request.set_server_id(label.server_id);
+  request.set_lists_removed_disks(true);
+  return session.call_monitor(kListDisks, request).and_then([&](const auto& reply) -> Result<void> {
+    if (std::ranges::count(reply.removed_disk_ids(), label.disk_id) > 0) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the monitors cannot say whether it is needed: they have no record of disk "
+                      "{} of server {}. If etcd was lost, start that server with the disk and run "
+                      "`kobalt cluster recover`. If no cluster needs it, add --cluster-is-gone",
+                      format_disk_id(label.disk_id), label.server_id);
+  });
+}
+
 Result<void> check_disk_unneeded(Session& session, const DiskLabel& label) {
   if (label.cluster_id != session.get_config().cluster_id) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -35,7 +53,7 @@ Result<void> check_disk_unneeded(Session& session, const DiskLabel& label) {
       std::ranges::find(servers->servers(), label.server_id, &proto::ServerStatus::server_id);
   if (server == servers->servers().end() ||
       std::ranges::count(server->disks(), label.disk_id, &proto::DiskState::disk_id) == 0) {
-    return {};
+    return check_disk_removed(session, label);
   }
   return fetch_disks(session, label.server_id).and_then([&](const auto& reply) -> Result<void> {
     const bool is_drained = std::ranges::any_of(reply.disks(), [&](const proto::ListedDisk& disk) {

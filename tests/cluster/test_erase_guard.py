@@ -2,7 +2,8 @@
 
 import shutil
 
-from dev_cluster import MIB
+import pytest
+from dev_cluster import MIB, wait_until
 from test_recovery_with_blank_server import register_blank_servers_in_wiped_etcd
 from verified_load import NEW_BLOCK, connect_nbd, write_range
 
@@ -14,20 +15,36 @@ def write_block(cluster):
     cluster.wait_until_healthy()
 
 
-def try_erase_beside_blank_servers(start_cluster, blank_count):
-    """Returns the result of erasing a disk that holds a written block."""
+@pytest.mark.parametrize("blank_count", [2, 3])
+def test_erase_is_refused_by_the_cluster_of_blank_servers(start_cluster, blank_count):
     cluster = start_cluster(**OPTIONS, servers=blank_count + 1)
     write_block(cluster)
     holder_name = cluster.locate_replicas(0)[0]
     blank_names = set(cluster.get_names("server")) - {holder_name}
+    # The new cluster knows this disk's server id.
+    unplugged_path = cluster.directory / "unplugged"
+    unplugged_path.hardlink_to(*cluster.get_disk_paths(min(blank_names)))
     register_blank_servers_in_wiped_etcd(cluster, *blank_names)
     if blank_count >= 3:
         cluster.wait_until_healthy()
-    return cluster.run_kobalt("disk", "erase", *cluster.get_disk_paths(holder_name), check=False)
+    for path in (*cluster.get_disk_paths(holder_name), unplugged_path):
+        assert "cannot say" in cluster.run_refused("disk", "erase", path)
 
 
-def test_erase_is_refused_by_the_cluster_of_blank_servers(start_cluster):
-    assert "cannot say" in try_erase_beside_blank_servers(start_cluster, 2).stderr
+def test_disk_of_a_removed_server_is_erased_after_a_recovery(start_cluster):
+    cluster = start_cluster(**OPTIONS, servers=4)
+    write_block(cluster)
+    (path,) = cluster.get_disk_paths("server-4")
+    cluster.kill_processes("server-4")
+    cluster.run_kobalt("server", "remove", 4)
+    wait_until(lambda: "server-4" not in cluster.list_servers(), "server 4 has left")
+    cluster.wait_until_healthy()
+    cluster.kill_processes("etcd-1", "monitor-1")
+    shutil.rmtree(cluster.directory / "etcd-1")
+    cluster.try_start_processes("etcd-1", "monitor-1", "--timeout=3s")
+    cluster.wait_for_status_error("cluster recover")
+    cluster.run_kobalt("cluster", "recover")
+    cluster.run_kobalt("disk", "erase", path)
 
 
 def test_erase_is_refused_by_an_etcd_that_predates_the_disk(start_cluster, tmp_path):

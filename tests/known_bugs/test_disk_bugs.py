@@ -13,7 +13,6 @@ from known_bug import (
     poll_until,
     wait_for_request,
 )
-from test_erase_guard import try_erase_beside_blank_servers
 from test_last_commit import lose_last_commit
 from verified_load import OLD_BLOCK, connect_nbd
 
@@ -34,9 +33,3 @@ def test_write_survives_a_dropped_last_commit_while_its_other_holder_is_late(clu
         handle = connect_nbd(uri)
         wait_for_request(handle, handle.aio_pread(block, 0))
     check_symptom_absent(block != OLD_BLOCK, "a read returns the data from before the write")
-
-
-@mark_known_bug("DATA-67")
-def test_erase_is_refused_by_the_cluster_of_three_blank_servers(start_cluster):
-    process = try_erase_beside_blank_servers(start_cluster, 3)
-    check_symptom_absent(process.returncode != 0, "a disk with acknowledged data is erased")

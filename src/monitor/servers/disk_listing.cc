@@ -1,7 +1,9 @@
 #include "monitor/servers/disk_listing.h"
 
 #include "base/units.h"
+#include "base/map_lookup.h"
 #include "monitor/servers/disk_records.h"
+#include "monitor/servers/registration.h"
 
 namespace kobalt {
 namespace {
@@ -65,6 +67,19 @@ std::vector<proto::DiskReport> collect_reports(const ServerView& view) {
   return reports;
 }
 
+proto::ListDisksReply list_removed_disks(const ClusterState& state, ServerId server_id) {
+  proto::ListDisksReply reply;
+  if (const proto::ServerRecord* record = find_value(state.get_servers(), server_id)) {
+    *reply.mutable_removed_disk_ids() = record->removed_disk_ids();
+    if (record->is_removed()) {
+      for (const proto::DiskState& disk : record->disks()) {
+        reply.add_removed_disk_ids(disk.disk_id());
+      }
+    }
+  }
+  return reply;
+}
+
 }  // namespace
 
 std::vector<proto::ListedDisk> list_server_disks(const ClusterState& state,
@@ -90,6 +105,11 @@ std::vector<proto::ListedDisk> list_server_disks(const ClusterState& state,
 
 Result<proto::ListDisksReply> list_disks(const ClusterState& state, const ServerTracker& tracker,
                                          const proto::ListDisksRequest& request) {
+  if (request.lists_removed_disks()) {
+    return parse_server_id(request.server_id()).map([&](ServerId server_id) {
+      return list_removed_disks(state, server_id);
+    });
+  }
   proto::ListDisksReply reply;
   bool has_server = request.server_id() == 0;
   for (const auto& [server_id, entry] : state.get_map().servers) {

@@ -122,6 +122,17 @@ Result<proto::ServerRecord> read_record(ChangeDraft& draft, const ServerTracker&
   return record == nullptr ? proto::ServerRecord() : *record;
 }
 
+/// Records the disks of `previous_disks` that `record` lacks, so that `disk erase` accepts them.
+void record_removed_disks(proto::ServerRecord& record, const DiskStates& previous_disks) {
+  auto& disk_ids = *record.mutable_removed_disk_ids();
+  for (const proto::DiskState& disk : previous_disks) {
+    if (std::ranges::count(record.disks(), disk.disk_id(), &proto::DiskState::disk_id) == 0) {
+      disk_ids.Add(disk.disk_id());
+    }
+  }
+  disk_ids.erase(disk_ids.begin(), disk_ids.end() - std::min(disk_ids.size(), kMaxDiskCount));
+}
+
 }  // namespace
 
 Result<ServerId> parse_server_id(std::uint32_t server_id) {
@@ -273,6 +284,7 @@ Result<proto::RegisterServerReply> register_server(ChangeDraft& draft, const Ser
   if (draft.is_finalized()) {
     record.set_machine_id(request.machine_id());
     *record.mutable_disk_paths() = request.disk_paths();
+    record_removed_disks(record, previous->disks());
   }
   record.set_was_stopped_cleanly(reply.was_stopped_cleanly());
   record.set_is_stopped_cleanly(record.is_stopped_cleanly() && is_mutated("r10_keep_stop_mark"));
