@@ -19,6 +19,11 @@ without a foreign mark grants. The old owner finds the mark before its next writ
 **What remains.** Only a reservation in the device stops a write that is delayed for over a second between the check and the medium. No mark is
 written if the monitors cannot name the earlier machine: after they have lost their state, or if the two differ only in the network namespace.
 
+The expected failure `test_delayed_write_does_not_reach_a_disk_that_was_taken_over` holds a write in the first machine's path until the second
+serves. It then replaces one of the second's log blocks. In three runs, the store replayed that block at its next start without an error, and a scrub
+found no bad block. The write has left the first process, so neither server can stop it, and no longer wait bounds it. A reservation was tried:
+`IOC_PR_REGISTER` fails with `EOPNOTSUPP` on loop devices, so such code could not be tested, and a wrong reservation locks a server out of its disks.
+
 **Tests.** The scenarios `keep_refused_disk_unchanged` and `start_server_from_copied_disks`, `FencedDeviceTest`,
 `test_refused_disk_is_unchanged_and_unlocked`, `test_server_writes_to_no_disk_until_a_monitor_answers` and
 `test_resumed_server_does_not_write_to_a_disk_that_was_taken_over`. The last replaces a test which required that the second machine does not open

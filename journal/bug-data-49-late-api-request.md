@@ -18,7 +18,18 @@ request needs a new key. A caller must not half-close its connection.
 
 **Tests.** `test_late_copy_*` and `test_change_*` in `tests/cluster/test_api_retries.py`.
 
-**Remaining, by the code and not reproduced.** A request without a key that a proxy or the network delivers late, on a
-connection that still seems open, cannot be told from a new one. A plain attach or a detach has no sequence, so it runs
+**Open.** A request that a proxy or the network delivers late, on a connection that still seems open, acts on a later
+volume of that name unless a copy with the same key has had a final response. The expected failure
+`test_delayed_deletion_spares_a_later_volume` shows it. The monitor receives the same bytes at the same time as for a new
+request, so it cannot refuse one and execute the other. Three remedies were examined:
+
+- Requiring a key. The test's `lost_key` case has one and still deletes the later volume, because the caller went on
+  without repeating that key.
+- Refusing a request whose connection or first byte is older than the volume. A proxy that queues requests connects only
+  when it forwards them, and pooled connections would be refused wrongly.
+- Requiring the volume's id, or a sequence that the caller has read. That would work, but it refuses every present
+  caller, and removes the changes by name that the API promises.
+
+**Remaining, by the code and not reproduced.** A plain attach or a detach has no sequence, so it runs
 late if the monitor pauses between the check and the system call that sends it. A concurrent copy with a key can take
 effect between a refusal and its recording, before the caller gets that refusal.

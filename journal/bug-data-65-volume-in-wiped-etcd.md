@@ -11,4 +11,5 @@
   with the archive deletes the ids that only this etcd has, and fences the generations that it issued for any others.
 - **Cost:** Volume ids have 13 digits. Tests keep their placement with `--fixed-volume-ids`, which `kobalt dev` passes at a monitor's
   first start only, and the fault harness always.
-- **Test:** `test_volume_of_a_wiped_etcd_reaches_no_recovered_volume`.
+- **Tests:** `test_volume_of_a_wiped_etcd_reaches_no_recovered_volume`. `test_concurrent_first_volumes_get_consecutive_ids` covers a
+  defect of the first fix, in which each creation of the first commit added a random offset.

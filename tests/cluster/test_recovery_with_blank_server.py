@@ -14,6 +14,9 @@ from test_upgrade import (  # noqa: F401
     start_previous_cluster,
 )
 from verified_load import NEW_BLOCK, connect_nbd, read_range, wait_for_export, write_range
+from wire_client import SUCCESS, WireClient, encode_message, encode_request, read_credential
+
+METHOD_CREATE_VOLUME = 120
 
 
 def try_start_as(program, cluster, *names):
@@ -105,6 +108,26 @@ def test_volume_of_a_wiped_etcd_reaches_no_recovered_volume(
             read_range(handle, 0, BLOCK_BYTES)
     cluster.try_start_processes("gateway-1", *blank_names)
     assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == NEW_BLOCK
+
+
+def test_concurrent_first_volumes_get_consecutive_ids(start_cluster, monkeypatch):
+    monkeypatch.delenv("KOBALT_FIXED_VOLUME_IDS")
+    cluster = start_cluster(servers=3, disks=1, disk_size="128M", partitions=16)
+    # Only a monitor's first start has --fixed-volume-ids.
+    cluster.stop_processes("monitor-1")
+    cluster.start_processes("monitor-1")
+    cluster.wait_until_healthy()
+    frames = [
+        encode_request(METHOD_CREATE_VOLUME, encode_message({1: name, 2: MIB})) for name in "abcd"
+    ]
+    with WireClient(cluster.read_config()["monitor_addresses"][0]) as client:
+        assert client.authenticate_caller(read_credential(cluster, "admin"))
+        # Requests that arrive in one segment share a commit.
+        client.socket.sendall(b"".join(frames))
+        assert [client.send_request(b"") for _ in frames] == [SUCCESS] * len(frames)
+    volume_ids = sorted(volume["id"] for volume in cluster.query_json("volume", "list"))
+    assert 2**40 < volume_ids[0] <= 2**41
+    assert volume_ids == list(range(volume_ids[0], volume_ids[0] + len(frames)))
 
 
 def test_blank_server_does_not_finalize_the_upgrade(start_previous_cluster, previous):  # noqa: F811
