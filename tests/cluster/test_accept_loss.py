@@ -1,5 +1,6 @@
 """`accept-loss` uses every copy that exists, and reports what it gives up."""
 
+import pytest
 from dev_cluster import CHUNK_BYTES, MIB, run_command, wait_until
 from disk_steps import count_formats
 from verified_load import connect_nbd, read_range
@@ -95,4 +96,33 @@ def test_move_target_with_newer_writes_is_merged(start_cluster, start_load):
     wait_until(lambda: cluster.list_servers()[outdated]["state"] != "down", "the server is back")
     assert accept_loss(cluster)["emptied_partition_count"] == 0
     load.verify_volume()
+    cluster.check_replicas_identical()
+
+
+@pytest.mark.parametrize("is_second_server_new", [False, True])
+def test_single_replica_is_copied_to_a_second_host(start_cluster, start_load, is_second_server_new):
+    cluster = start_cluster(servers=3, disks=1, partitions=16)
+    load = start_load(cluster.create_and_attach_volume(VOLUME_BYTES))
+    load.stop_workers()
+    cluster.wait_until_healthy()
+
+    def lose_servers(*names):
+        cluster.kill_processes(*names)
+        wait_until(lambda: cluster.get_status()["up_server_count"] == 1, f"{names} are down")
+        cluster.wait_for_problem("no commit quorum")
+        accept_loss(cluster)
+
+    lose_servers("server-2", "server-3")
+    if is_second_server_new:
+        cluster.run_dev("add", "--servers=1")
+    else:
+        cluster.try_start_processes("server-2", "--timeout", "3s")
+    wait_until(
+        lambda: set(map(len, cluster.query_json("map", "show")["partitions"])) == {2},
+        "every partition has two replicas",
+    )
+    load.overwrite_blocks(range(0, VOLUME_BYTES, CHUNK_BYTES))
+    lose_servers("server-1")
+    load.verify_volume()
+    cluster.start_processes(*cluster.get_names("server"))
     cluster.check_replicas_identical()

@@ -1,7 +1,7 @@
 #include "monitor/servers/disk_listing.h"
 
-#include "base/units.h"
 #include "base/map_lookup.h"
+#include "base/units.h"
 #include "monitor/servers/disk_records.h"
 #include "monitor/servers/registration.h"
 

@@ -49,6 +49,13 @@ double compute_planned_room(const SpaceUsage& space) {
   return std::max({room_bytes - margin_bytes, get_room(kMinPlannedFillFraction), room_bytes / 2});
 }
 
+bool can_receive_replicas(const ServerTracker& tracker, ServerId server_id) {
+  const ServerView& view = tracker.get_view(server_id);
+  return view.liveness != Liveness::kDown && !view.has_absent_disk() &&
+         view.assessment.reachability == Reachability::kReachable &&
+         !tracker.get_usable_space(server_id).is_nearly_full();
+}
+
 bool have_different_servers(const ServerSet& left, const ServerSet& right) {
   return left != right && !std::ranges::is_permutation(left, right);
 }
@@ -81,9 +88,7 @@ PlanCache::Inputs PlanCache::collect_inputs() const {
     inputs.servers[server_id] = {.host = entry.host,
                                  .rack = entry.rack,
                                  .weight = assessment.is_evacuated ? 0 : entry.weight};
-    if (entry.weight > 0 && (view.liveness == Liveness::kDown || view.has_absent_disk() ||
-                             assessment.reachability != Reachability::kReachable ||
-                             tracker_.get_usable_space(server_id).is_nearly_full())) {
+    if (entry.weight > 0 && !can_receive_replicas(tracker_, server_id)) {
       inputs.non_receiving_servers.insert(server_id);
     } else if (!view.draining_partitions.empty()) {
       draining_servers.push_back(server_id);

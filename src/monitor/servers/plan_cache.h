@@ -13,6 +13,9 @@ namespace kobalt {
 /// the differing sizes of partitions. The margin is at most half of the room.
 double compute_planned_room(const SpaceUsage& space);
 
+/// Returns whether the server is up, is reachable, has all its disks and is not nearly full.
+bool can_receive_replicas(const ServerTracker& tracker, ServerId server_id);
+
 /// The servers that each partition should end up on, indexed by partition id.
 using Assignment = std::vector<ServerSet>;
 

@@ -48,6 +48,7 @@ void Reconfiguration::advance_moves(bool includes_rebalances) {
   }
   std::vector<PartitionId> moves;
   std::vector<PartitionId> rebalances;
+  std::vector<PartitionId> single_replica_rows;
   for (PartitionId partition_id = 0; partition_id < map_.rows.size() && !is_truncated();
        ++partition_id) {
     const PartitionRow& row = map_.rows[partition_id];
@@ -55,6 +56,9 @@ void Reconfiguration::advance_moves(bool includes_rebalances) {
       moves.push_back(partition_id);
     } else if (must_refill_in_place(partition_id)) {
       remove_lost_replica(partition_id);
+    } else if (row.replicas.size() == 1 && assignment_[partition_id].size() < kReplicaCount) {
+      // The plan changes a row only if it finds three hosts.
+      single_replica_rows.push_back(partition_id);
     } else if (row.replicas.empty() ||
                !have_different_servers(row.replicas, assignment_[partition_id])) {
       continue;
@@ -70,6 +74,7 @@ void Reconfiguration::advance_moves(bool includes_rebalances) {
       finish_move(partition_id, includes_rebalances);
     }
   }
+  add_second_replicas(single_replica_rows);
   for (const PartitionId partition_id : rebalances) {
     if (is_truncated()) {
       break;
@@ -285,7 +290,8 @@ void Reconfiguration::begin_move(PartitionId partition_id, const ServerSet& targ
     return !is_lost(server_id, partition_id) &&
            (replicas.contains(server_id) || tracker_.is_up(server_id));
   };
-  if (target.size() < kReplicaCount || !std::ranges::all_of(target, is_usable) ||
+  const std::size_t min_target_size = std::min<std::size_t>(kReplicaCount, replicas.size() + 1);
+  if (target.size() < min_target_size || !std::ranges::all_of(target, is_usable) ||
       !has_usable_majority(replicas, partition_id) || !has_usable_majority(target, partition_id)) {
     return;
   }
@@ -299,6 +305,33 @@ void Reconfiguration::begin_move(PartitionId partition_id, const ServerSet& targ
   if (!is_blocked) {
     edit_row(partition_id, {replicas, target, draft_.get_next_epoch()});
     count_incoming_moves(replicas, target);
+  }
+}
+
+void Reconfiguration::add_second_replicas(const std::vector<PartitionId>& partition_ids) {
+  if (partition_ids.empty()) {
+    return;
+  }
+  absl::btree_map<ServerId, double> room_bytes_by_server;
+  for (const auto& [server_id, entry] : map_.servers) {
+    if (entry.weight > 0 && can_receive_replicas(tracker_, server_id)) {
+      room_bytes_by_server[server_id] = compute_planned_room(tracker_.get_usable_space(server_id));
+    }
+  }
+  for (const PartitionId partition_id : partition_ids) {
+    const ServerId holder_id = map_.rows[partition_id].replicas[0];
+    const double copy_bytes = static_cast<double>(tracker_.get_space(holder_id).used_bytes + 1) /
+                              state_.get_partition_count(holder_id);
+    std::pair<double, ServerId> largest_room;
+    for (const auto& [server_id, room_bytes] : room_bytes_by_server) {
+      if (map_.servers.at(server_id).host != map_.servers.at(holder_id).host) {
+        const double incoming_bytes = (incoming_move_counts_[server_id] + 1) * copy_bytes;
+        largest_room = std::max(largest_room, {room_bytes - incoming_bytes, server_id});
+      }
+    }
+    if (largest_room.first > 0 && !is_truncated()) {
+      begin_move(partition_id, {holder_id, largest_room.second});
+    }
   }
 }
 

@@ -56,6 +56,8 @@ class Reconfiguration {
   void remove_lost_replica(PartitionId partition_id);
   void finish_move(PartitionId partition_id, bool includes_rebalances);
   void begin_move(PartitionId partition_id, const ServerSet& target);
+  /// Moves rows of one to two hosts, because a single replica acknowledges writes alone.
+  void add_second_replicas(const std::vector<PartitionId>& partition_ids);
   void edit_row(PartitionId partition_id, const PartitionRow& row);
   void count_incoming_moves(const ServerSet& replicas, const ServerSet& target);
 

@@ -222,6 +222,35 @@ TEST_F(ReconfigurationTest, AcceptedLossOfAllCopiesRestartsOnLiveServer) {
   EXPECT_EQ(get_row(), (PartitionRow{.replicas = {4}}));
 }
 
+TEST_F(ReconfigurationTest, SingleReplicaGetsSecondOnLiveServerWithoutPlan) {
+  set_row({.replicas = {1}});
+  advance_time(5s, {2, 3, 4, 5, 6});
+  run_epoch({1});
+  EXPECT_FALSE(get_row().is_moving());
+  advance_time(1s, {2, 3, 5, 6});
+  run_epoch({1});
+  EXPECT_EQ(get_row().target, (ServerSet{1, 4}));
+  report_synchronized({1});
+  run_epoch({1});
+  EXPECT_TRUE(get_row().is_moving());
+  report_synchronized({4});
+  run_epoch({1});
+  run_epoch({1});
+  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 4}}));
+}
+
+TEST_F(ReconfigurationTest, SingleReplicaGetsNoSecondOnServerWithoutRoom) {
+  set_row({.replicas = {1}});
+  advance_time(5s, {2, 3, 5, 6});
+  for (const ServerId server_id : {1, 4}) {
+    proto::HeartbeatRequest heartbeat = make_heartbeat(server_id);
+    heartbeat.mutable_disks(0)->set_used_bytes(kDiskBytes / 2);
+    tracker.record_heartbeat(heartbeat);
+  }
+  run_epoch({1});
+  EXPECT_FALSE(get_row().is_moving());
+}
+
 TEST_F(ReconfigurationTest, StopStallsPartitionWithIncompleteCopy) {
   EXPECT_EQ(count_stalling_partitions(state.get_map(), tracker, {1}), 0);
   report_copy(2, CopyState::kIncomplete);
