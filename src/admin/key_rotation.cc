@@ -5,6 +5,7 @@
 #include <set>
 
 #include "admin/polling.h"
+#include "protocol/messages/gateway_methods.h"
 #include "protocol/messages/machine_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "security/credential_codec.h"
@@ -99,6 +100,26 @@ Result<void> stage_credentials(Session& session, const Authority& authority,
   return session.call_monitor(kStageCredentials, request).map(kIgnoreReply);
 }
 
+/// A gateway that is silent may still serve guests. A new leader has no report of it.
+Result<void> check_silent_gateways(const proto::MachineList& list, KeyVersion newest_version,
+                                   const proto::GatewayList& gateways) {
+  for (const proto::GatewayInfo& gateway : gateways.gateways()) {
+    const auto has_new_key = [&](const proto::MachineInfo& machine) {
+      return machine.report().name() == "gateway " + gateway.name() &&
+             machine.report().newest_key_version() >= newest_version;
+    };
+    if (!gateway.is_up() && gateway.volume_count() > 0 &&
+        select_machines(list, has_new_key).empty()) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "retiring would lock out gateway {}, which is silent and holds {} volume(s); run `kobalt "
+          "credential distribute` when it is back, or pass --force",
+          gateway.name(), gateway.volume_count());
+    }
+  }
+  return {};
+}
+
 Result<void> check_retirement(Session& session, KeyVersion newest_version) {
   const Result<proto::MachineList> list = list_machines(session);
   if (!list) {
@@ -117,7 +138,9 @@ Result<void> check_retirement(Session& session, KeyVersion newest_version) {
     session.get_front_end().show_warning(
         fmt::format("down, and in need of `kobalt credential install` to return: {}", *down));
   }
-  return {};
+  return session.call_monitor(kListGateways, {}).and_then([&](const proto::GatewayList& gateways) {
+    return check_silent_gateways(*list, newest_version, gateways);
+  });
 }
 
 Result<void> announce_retirement(Session& session, KeyVersion newest_version) {
@@ -187,7 +210,6 @@ Result<KeyVersionRange> start_key_rotation(const std::string& config_path) {
                       "a rotation is in progress; finish it with `kobalt credential retire`");
   }
   add_root_secret(*authority);
-  authority->excluded_ids.clear();
   return commit_authority(*config, *authority);
 }
 
@@ -228,25 +250,31 @@ Result<KeyVersionRange> finish_key_rotation(Session& session, bool is_forced) {
     return forward_error(authority);
   }
   const KeyVersionRange versions = get_versions(authority->root_secrets);
-  if (versions.oldest == versions.newest) {
+  if (versions.newest == 1) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "there is only one key version; add one with `kobalt credential rotate`");
   }
-  if (const Result<void> safe =
-          is_forced ? Result<void>() : check_retirement(session, versions.newest);
-      !safe) {
-    return forward_error(safe);
-  }
-  extend_etcd_chain(*authority);
-  authority->root_secrets.erase(versions.oldest);
-  return commit_authority(session.get_config(), *authority).map([&](KeyVersionRange remaining) {
-    if (const Result<void> announced = announce_retirement(session, remaining.newest); !announced) {
-      session.get_front_end().show_warning(
-          fmt::format("some machines accept key version {} until `kobalt credential install`: {}",
-                      versions.oldest, announced.error().message));
+  if (versions.oldest != versions.newest) {
+    if (const Result<void> safe =
+            is_forced ? Result<void>() : check_retirement(session, versions.newest);
+        !safe) {
+      return forward_error(safe);
     }
-    return remaining;
-  });
+    extend_etcd_chain(*authority);
+    authority->root_secrets.erase(versions.oldest);
+  }
+  return commit_authority(session.get_config(), *authority)
+      .and_then([&](KeyVersionRange remaining) -> Result<KeyVersionRange> {
+        if (const Result<void> announced = announce_retirement(session, remaining.newest);
+            !announced) {
+          return make_error(
+              announced.error().code,
+              "this machine has dropped key version {}, but others accept it until a repetition of "
+              "this command succeeds, or until `kobalt credential install`: {}",
+              remaining.newest - 1, announced.error().message);
+        }
+        return remaining;
+      });
 }
 
 Result<ClusterConfig> install_credential(FrontEnd& front_end, const Invitation& invitation,

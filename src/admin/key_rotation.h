@@ -33,7 +33,8 @@ Result<KeyVersionRange> distribute_keys(Session& session,
                                         const std::vector<std::uint64_t>& excluded_ids);
 
 /// Drops the older key version, here and on every running machine. Unless `is_forced`, it fails if
-/// a running process lacks the newer one, or if no monitor can tell.
+/// a running process or a gateway with volumes lacks the newer one, or if no monitor can tell. A
+/// repetition announces the retirement again.
 Result<KeyVersionRange> finish_key_rotation(Session& session, bool is_forced);
 
 /// Like install_invitation. Unless `is_forced`, it refuses a credential that is older than this

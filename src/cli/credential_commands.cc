@@ -93,7 +93,8 @@ void add_credential_commands(const CommandGroup& root) {
       {"rotate", "Add a key version; the old one stays valid", "kobalt credential rotate"},
       [](const GlobalOptions& global) {
         return start_key_rotation(global.config_path)
-            .map(make_version_printer(global, "Next: kobalt credential distribute"));
+            .map(make_version_printer(
+                global, "Back up authority.key again. Next: kobalt credential distribute"));
       });
   auto exclusions = std::make_shared<std::vector<std::string>>();
   group

@@ -27,7 +27,7 @@ struct Authority {
   ClusterId cluster_id = 0;
   /// Not empty.
   std::map<KeyVersion, Secret> root_secrets;
-  /// The credentials that the running rotation leaves out, as by convert_to_number.
+  /// The credentials that every rotation leaves out, as by convert_to_number.
   std::set<std::uint64_t> excluded_ids;
   /// See extend_etcd_chain.
   std::string etcd_chain;

@@ -34,6 +34,10 @@ Result<File> load_file(const std::filesystem::path& path, ClusterId cluster_id,
   return file;
 }
 
+bool is_authority_outdated(const Authority& authority, const Credential& credential) {
+  return authority.root_secrets.rbegin()->first < credential.key_sets.rbegin()->first;
+}
+
 }  // namespace
 
 std::string get_credential_file_name(PeerRole role) {
@@ -80,6 +84,19 @@ Result<Authority> CredentialDirectory::load_authority() const {
           error.message += "; run this command on the machine of `kobalt cluster init`";
         }
         return error;
+      })
+      .and_then([this](Authority authority) -> Result<Authority> {
+        for (const PeerRole role : kPeerRoles) {
+          if (const auto credential = load_credential(role);
+              credential && is_authority_outdated(authority, *credential)) {
+            return make_error(ErrorCode::kFailedPrecondition,
+                              "{} lacks key version {} of {}; restore a backup from after the last "
+                              "`kobalt credential rotate`",
+                              (path_ / kAuthorityFileName).string(),
+                              credential->key_sets.rbegin()->first, get_credential_file_name(role));
+          }
+        }
+        return authority;
       });
 }
 

@@ -30,6 +30,7 @@ class CredentialDirectory {
   [[nodiscard]] Result<Credential> load_first_credential(std::span<const PeerRole> roles) const;
   [[nodiscard]] bool has_credential(PeerRole role) const;
 
+  /// Fails if a credential of this machine has a later key version.
   [[nodiscard]] Result<Authority> load_authority() const;
   [[nodiscard]] Result<void> save_authority(const Authority& authority) const;
 

@@ -43,6 +43,9 @@ class Fleet(Deployment):
     def read_key_versions(self, machine):
         return [version for version, _ in self.read_credential(machine)["keys"]]
 
+    def list_monitor_processes(self):
+        return [processes["kobalt-monitor"] for processes in self.monitors.values()]
+
     def add_monitor(self, number):
         self.run_admin("monitor", "add", self.get_address(number))
         self.monitors[number] = self.start_monitor(number)
@@ -50,6 +53,15 @@ class Fleet(Deployment):
             lambda: {entry["state"] for entry in self.query_json("monitor", "list")} == {"up"},
             "every monitor is up",
         )
+
+
+@contextlib.contextmanager
+def pause_processes(processes):
+    with contextlib.ExitStack() as stack:
+        for process in processes:
+            process.send_signal(signal.SIGSTOP)
+            stack.callback(process.send_signal, signal.SIGCONT)
+        yield
 
 
 @pytest.fixture
@@ -103,10 +115,52 @@ def test_excluded_credential_gets_no_key_and_is_locked_out_only_by_force(fleet):
 
     # This invitation has only a key version that no monitor has.
     fleet.run_admin("credential", "rotate")
-    fleet.run_admin("credential", "retire", "--force")
+    # The announcement fails if the command reloads its credential first.
+    retirement = fleet.run_kobalt("admin", "credential", "retire", "--force", check=False)
+    assert retirement.returncode == 0 or "others accept it" in retirement.stderr
     fleet.run_admin("cluster", "invite", "client", invitation)
     error = fleet.run_refused("credential", "install", invitation, machine="hypervisor")
     assert "the monitors reject" in error
+
+
+def test_interrupted_retirement_is_repeated(fleet):
+    fleet.load.finish_and_verify()
+    authority_path = fleet.directory / "admin" / "credentials" / "authority.key"
+    leaked_id = fleet.read_credential("hypervisor")["id"]
+    fleet.run_admin("credential", "rotate")
+    fleet.run_admin("credential", "distribute", "--exclude", leaked_id)
+    with pause_processes(fleet.list_monitor_processes()):
+        assert "others accept it" in fleet.run_refused("credential", "retire", "--force")
+    fleet.run_admin("credential", "retire")
+    assert "replace the older credential" in fleet.run_refused("status", machine="hypervisor")
+    fleet.run_admin("credential", "rotate")
+    assert json.loads(authority_path.read_text())["excluded_ids"] == [int(leaked_id, 16)]
+
+
+def test_retirement_spares_a_holder_that_the_leader_has_not_heard(fleet):
+    with pause_processes([fleet.gateway]):
+        for number, process in enumerate(fleet.list_monitor_processes(), 1):
+            process.terminate()
+            process.wait(TIMEOUT_SECONDS)
+            fleet.start_process(process.args, fleet.directory / f"monitor-{number}/restarted.log")
+        fleet.run_admin("credential", "rotate")
+        fleet.run_admin("credential", "distribute")
+        assert "is silent and holds 1 volume" in fleet.run_refused("credential", "retire")
+    fleet.load.finish_and_verify()
+
+
+def test_outdated_authority_is_refused(fleet):
+    directory = fleet.directory / "admin" / "credentials"
+    backup = (directory / "authority.key").read_bytes()
+    fleet.run_admin("credential", "rotate")
+    (directory / "authority.key").write_bytes(backup)
+    credential = (directory / "admin.key").read_bytes()
+    assert "lacks key version 2" in fleet.run_refused("credential", "rotate")
+    assert "lacks key version 2" in fleet.run_refused(
+        "cluster", "invite", "server", directory / "x"
+    )
+    assert (directory / "admin.key").read_bytes() == credential
+    fleet.load.finish_and_verify()
 
 
 def test_daemons_follow_when_every_monitor_moves(fleet):
