@@ -108,6 +108,8 @@ Result<proto::ExportInfo> request_export(Session& session, const AttachmentOptio
   request.set_tcp_address(options.tcp_address);
   request.set_mode(select_mode(options));
   request.set_may_exist(options.may_exist);
+  request.set_attach_token(options.attach_token != 0 ? options.attach_token
+                                                     : session.get_loop().generate_random() | 1U);
   if (options.protocol) {
     request.set_protocol(*options.protocol);
   }

@@ -19,6 +19,8 @@ struct AttachmentOptions {
   std::optional<proto::ExportProtocol> protocol;
   /// Succeeds if the gateway serves the volume in the requested way already.
   bool may_exist = false;
+  /// See AttachExportRequest. 0 selects a random one.
+  std::uint64_t attach_token = 0;
 };
 
 /// Makes a gateway export a volume, or a snapshot read-only.

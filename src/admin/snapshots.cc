@@ -135,7 +135,16 @@ Result<void> ensure_clone(Session& session, const std::string& snapshot_name,
 
 Result<void> flatten_volume(Session& session, const std::string& clone_name) {
   const auto request = session.make_request<proto::SnapshotRequest>(clone_name);
+  // The leader ignores a repeated `request_token`, so the failure of the earlier attempt remains.
+  const auto restart_if_failed = [&](const proto::VolumeInfo& volume) -> Result<proto::VolumeInfo> {
+    if (volume.flatten_failure() == proto::FLATTEN_NO_FAILURE) {
+      return volume;
+    }
+    return session.call_monitor(kFlattenVolume, session.make_request<proto::SnapshotRequest>(
+                                                    VolumeReference::from_volume(volume)));
+  };
   return session.call_monitor(kFlattenVolume, request)
+      .and_then(restart_if_failed)
       .and_then([&](const proto::VolumeInfo& volume) {
         return VolumeAccess(session)
             .wait_for_holder(VolumeReference::from_volume(volume), "copy the origin's blocks",

@@ -212,6 +212,20 @@ std::uint64_t derive_request_token(const ApiCall& call) {
   return compute_content_hash(to_byte_span(identity)) | 1U;
 }
 
+std::uint64_t derive_attach_token(const ApiCall& call) {
+  return derive_stage_token(call, "attach");
+}
+
+Result<void> run_unless_completed(const ApiCall& call, absl::FunctionRef<Result<void>()> workflow) {
+  if (call.request.idempotency_key.empty()) {
+    return workflow();
+  }
+  return has_stage(call, kCompletedStage).and_then([&](bool has_completed) {
+    return has_completed ? Result<void>()
+                         : workflow().and_then([&] { return record_stage(call, kCompletedStage); });
+  });
+}
+
 Result<void> tolerate_repetition(const ApiCall& call, const Result<void>& result) {
   if (get_error_code(result) != ErrorCode::kNotFound || call.request.idempotency_key.empty()) {
     return result;

@@ -18,6 +18,12 @@ inline constexpr std::string_view kApiHolderMark = "the API of ";
 /// idempotency key get the same one, so the leader executes the command once.
 std::uint64_t derive_request_token(const ApiCall& call);
 
+/// Returns the nonzero AttachExportRequest.attach_token of the call and its repetitions.
+std::uint64_t derive_attach_token(const ApiCall& call);
+
+/// Runs `workflow`, unless it has succeeded in an earlier copy of the call.
+Result<void> run_unless_completed(const ApiCall& call, absl::FunctionRef<Result<void>()> workflow);
+
 /// Turns kNotFound into success if an earlier copy of the call has removed the name that it looks
 /// up.
 Result<void> tolerate_repetition(const ApiCall& call, const Result<void>& result);

@@ -169,13 +169,23 @@ Result<void> drop_force(const ApiCall& call, CallProgress progress, AttachmentOp
   return call.session.call_monitor(kConfirmFence, request).map(kIgnoreReply);
 }
 
+/// Returns whether another command has attached `volume` to the gateway in a way that `options`
+/// does not accept. Beside a standby, a forced attach would have fenced nobody.
+bool has_conflicting_attachment(const proto::VolumeInfo& volume, const AttachmentOptions& options) {
+  const auto entry = volume.attach_tokens().find(options.gateway_name);
+  const std::uint64_t token = entry == volume.attach_tokens().end() ? 0 : entry->second;
+  return token != options.attach_token &&
+         ((token != 0 && !options.may_exist) || (options.is_forced && !volume.standby().empty()));
+}
+
 Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
   AttachmentOptions options{.name = get_target_name(call),
                             .gateway_name = call.get_string("gateway"),
                             .tcp_address = call.get_string("tcp"),
                             .is_forced = call.get_flag("force"),
                             .is_migrating = call.get_flag("migrate"),
-                            .may_exist = call.get_flag("may_exist")};
+                            .may_exist = call.get_flag("may_exist"),
+                            .attach_token = derive_attach_token(call)};
   if (call.arguments.contains("protocol")) {
     options.protocol =
         call.get_string("protocol") == "nbd" ? proto::PROTOCOL_NBD : proto::PROTOCOL_VHOST_USER;
@@ -196,6 +206,9 @@ Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
     const bool is_member = is_holder || volume->standby() == options.gateway_name;
     if (!is_member && (progress == CallProgress::kCompleted ||
                        (progress == CallProgress::kReattached && !volume->holder().empty()))) {
+      return refuse_superseded_attach(options.name);
+    }
+    if (progress == CallProgress::kReattached && has_conflicting_attachment(*volume, options)) {
       return refuse_superseded_attach(options.name);
     }
     // A second forced attach would fence the guest that uses the first one's address.
@@ -269,7 +282,10 @@ Result<HttpResponse> handle_snapshot_create(const ApiCall& call) {
 
 Result<HttpResponse> handle_snapshot_group(const ApiCall& call) {
   const std::vector<std::string> names = call.arguments.at("names");
-  return create_snapshots(call.session, names, call.get_flag("may_exist")).map([&] {
+  const auto create_group = [&] {
+    return create_snapshots(call.session, names, call.get_flag("may_exist"));
+  };
+  return run_unless_completed(call, create_group).map([&] {
     return make_json_response({{"names", names}}, HttpStatus::created);
   });
 }

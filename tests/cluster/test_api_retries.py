@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import subprocess
 import time
 from pathlib import Path
 
@@ -9,6 +10,7 @@ import nbd
 import pytest
 from api_client import ApiClient
 from dev_cluster import MIB, wait_until
+from test_upgrade import previous, run_as  # noqa: F401
 from verified_load import NEW_BLOCK, connect_nbd, wait_for_export, write_range
 
 WORKER_COUNT = 64
@@ -293,4 +295,69 @@ def test_repetitions_outlast_a_reboot_of_the_gateway(cluster, api):
     for action in ("attach", "detach"):
         wait_until(lambda action=action: send_request(action) != 503, "the gateway answers")
         assert send_request(action) == 200
+    assert cluster.query_json("volume", "info", "disk")["holder"] is None
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_repeated_attach_does_not_claim_another_commands_attachment(cluster, api, is_forced):
+    def send_attach():
+        request = "POST /v1/volumes/disk/attach"
+        return send_with_key(api, request, gateway="gateway-2", force=is_forced)
+
+    cluster.create_volume("disk", MIB)
+    if is_forced:
+        cluster.attach_volume("disk", "--gateway", "gateway-1")
+    cluster.kill_processes("gateway-2")
+    assert send_attach() == 503
+    cluster.start_processes("gateway-2")
+    cluster.attach_volume("disk", "--gateway", "gateway-2", *(["--migrate"] if is_forced else []))
+    assert send_attach() == 409
+
+
+def test_repeated_snapshot_group_succeeds_after_a_deletion(cluster, api):
+    names = ["first@group", "second@group"]
+    for name in ("first", "second"):
+        cluster.create_volume(name, MIB)
+    assert send_with_key(api, "POST /v1/snapshot-groups", names=names) == 201
+    cluster.run_kobalt("snapshot", "delete", "second@group")
+    assert send_with_key(api, "POST /v1/snapshot-groups", names=names) == 201
+    assert cluster.query_json("snapshot", "list", "second") == []
+
+
+def test_repeated_flatten_succeeds_once_there_is_space(start_cluster, tmp_path):
+    def send_flatten():
+        return send_with_key(api, "POST /v1/volumes/clone/flatten")
+
+    cluster = start_cluster(servers=3, disks=1, disk_size="128M", partitions=16)
+    api = ApiClient(cluster)
+    image_path = tmp_path / "image.raw"
+    image_path.write_bytes(b"x" * 40 * MIB)
+    for name in ("origin", "filler"):
+        cluster.run_kobalt("volume", "import", image_path, name)
+    cluster.run_kobalt("snapshot", "create", "origin@base")
+    cluster.run_kobalt("volume", "clone", "origin@base", "clone")
+    assert send_flatten() == 507
+    cluster.run_kobalt("volume", "delete", "filler")
+    wait_until(lambda: send_flatten() == 200, "the flatten succeeds")
+
+
+def test_repeated_detach_outlasts_an_upgrade_of_the_gateway(cluster, api, previous):  # noqa: F811
+    def send_detach():
+        return send_with_key(api, "POST /v1/volumes/disk/detach", gateway="gateway-1")
+
+    def try_attach():
+        return run_as(previous, cluster, "volume", "attach", "disk", check=False).stdout.strip()
+
+    cluster.create_volume("disk", MIB)
+    cluster.stop_processes("gateway-1")
+    options = ["--config", cluster.config_path, "--name", "gateway-1", "--http-address", "off"]
+    with subprocess.Popen([previous.with_name("kobalt-gateway"), *options]) as gateway:
+        try:
+            uri = wait_until(try_attach, "the previous gateway has the volume")
+        finally:
+            gateway.terminate()
+    assert send_detach() == 503
+    cluster.start_processes("gateway-1")
+    write_range(wait_for_export(uri), 0, NEW_BLOCK)
+    wait_until(lambda: send_detach() != 503, "the gateway answers")
     assert cluster.query_json("volume", "info", "disk")["holder"] is None

@@ -110,6 +110,7 @@ Result<void> ExportTable::validate_attach(const Attach& attach, bool is_resumed)
 proto::ExportSettings ExportTable::build_settings(const proto::AttachExportRequest& request) {
   proto::ExportSettings settings;
   settings.set_socket_directory(options_.socket_directory);
+  settings.set_attach_token(request.attach_token());
   const std::uint64_t high_bits = host_.generate_secret();
   settings.set_proposed_tcp_name(fmt::format("{:016x}{:016x}", high_bits, host_.generate_secret()));
   if (request.has_protocol()) {

@@ -157,6 +157,7 @@ Result<proto::VolumeInfo> get_volume(const ChangeDraft& draft, LeaseTable& lease
     for (const proto::ExportRecord& record : volume.exports()) {
       if (record.phase() != proto::PHASE_ENDED) {
         (*info.mutable_session_ids())[record.gateway().name()] = record.first_session_id();
+        (*info.mutable_attach_tokens())[record.gateway().name()] = record.attach_token();
       }
     }
     return info;

@@ -82,6 +82,7 @@ void begin_export_session(const ChangeDraft& draft, proto::VolumeRecord& volume,
   record->set_phase(proto::PHASE_RESERVED);
   record->set_session_id(draft.get_next_sequence());
   record->set_first_session_id(record->session_id());
+  record->clear_attach_token();
 }
 
 void end_export_sessions(proto::VolumeRecord& volume) {

@@ -72,6 +72,7 @@ void add_legacy_record(const ChangeDraft& draft, proto::VolumeRecord& volume,
                        const proto::OpenExportRequest& request) {
   begin_export_session(draft, volume, request.gateway().name(), request.gateway().lock_id());
   if (proto::ExportRecord* record = find_export_session(volume, request.gateway().name())) {
+    record->clear_first_session_id();
     record->set_protocol(proto::PROTOCOL_NBD);
     record->set_legacy_name(volume.name());
     record->set_tcp_address(request.legacy_tcp_address());

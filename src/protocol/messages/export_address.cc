@@ -52,6 +52,9 @@ std::string format_disk_serial(VolumeId volume_id) { return fmt::format("kbt-{:0
 Result<void> apply_export_settings(proto::ExportRecord& record,
                                    const proto::ExportSettings& settings) {
   record.set_socket_directory(settings.socket_directory());
+  if (record.attach_token() == 0) {
+    record.set_attach_token(settings.attach_token());
+  }
   if (settings.has_protocol()) {
     record.set_protocol(settings.protocol());
   }
