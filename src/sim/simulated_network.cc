@@ -141,10 +141,13 @@ void SimulatedNetwork::forget_connections(const std::string& host) {
   }
 }
 
-bool SimulatedNetwork::has_forgotten_connection(const std::string& host) {
-  const HostIndex index = get_host_index(host);
-  return std::ranges::any_of(list_connections(), [index](const auto& connection) {
-    return connection->has_host(index) && connection->is_forgotten();
+bool SimulatedNetwork::has_forgotten_connection(const std::string& first_host,
+                                                const std::string& second_host) {
+  const HostIndex first = get_host_index(first_host);
+  const HostIndex second = get_host_index(second_host);
+  return std::ranges::any_of(list_connections(), [=](const auto& connection) {
+    return connection->has_host(first) && connection->has_host(second) &&
+           connection->is_forgotten();
   });
 }
 

@@ -65,7 +65,8 @@ class SimulatedNetwork {
   void reset_connections(const std::string& host, double probability = 1);
   /// Makes the established connections of `host` silent for good. New ones work.
   void forget_connections(const std::string& host);
-  bool has_forgotten_connection(const std::string& host);
+  /// With equal hosts, considers every connection of that host.
+  bool has_forgotten_connection(const std::string& first_host, const std::string& second_host);
 
  private:
   class Endpoint;

@@ -1,7 +1,9 @@
 // Dead connections and exhausted request memory. See docs/wire-protocol.md.
+#include "protocol/messages/monitor_methods.h"
 #include "simulation/fault_schedule.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
+#include "simulation/stall_checker.h"
 
 namespace kobalt {
 namespace {
@@ -18,6 +20,41 @@ void run_firewall_forgets_connections(Scheduler& scheduler) {
     simulation.environment.network.forget_connections(server.get_host());
   }
   require_service(simulation, 3s, 500ms);
+}
+
+/// The only quorum must merge an interrupted write, and the idle connection between its members is
+/// dead.
+void merge_over_forgotten_connection(Scheduler& scheduler) {
+  Parameters parameters = generate_one_partition_parameters(scheduler, kReplicaCount);
+  parameters.max_clock_drift_parts_per_million = 0;
+  parameters.monitor.lease_duration = 200ms;
+  parameters.workload.region_count = 1;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  // The check opens the connections between the servers.
+  simulation.cluster.get_operator().execute_request(kStartCheck);
+  scheduler.run_for(1s);
+  const auto [holder, second, third] = write_to_one_replica(simulation);
+  get_first_volume(simulation).current_node->crash_process();
+  third->crash_process();
+  move_attachment(simulation);
+  simulation.cluster.wait_until("the volume is attached", [&] {
+    return get_first_volume(simulation).current_guest.lock()->is_attached();
+  });
+  holder->clear_loss_probabilities();
+  second->clear_loss_probabilities();
+  simulation.environment.network.forget_connections(holder->get_host());
+  scheduler.run_for(StallChecker::kReconnectionTime);
+  {
+    const StallChecker stall_checker(simulation);
+    GuestStatistics& statistics = simulation.workload.get_statistics();
+    statistics.max_latency = {};
+    simulation.workload.cover_volumes(OperationKind::kRead);
+    require_condition(statistics.max_latency <= StallChecker::kReconnectionTime,
+                      fmt::format("max_latency_ms={} is within the reconnection time",
+                                  statistics.max_latency / 1ms));
+  }
+  simulation.require_convergence();
 }
 
 /// The budget holds a few requests, so that servers keep answering as busy.
@@ -66,6 +103,7 @@ void lose_relay_of_forwarded_writes(Scheduler& scheduler) {
 
 std::vector<Scenario> list_connection_scenarios() {
   return {{"firewall_forgets_connections", run_firewall_forgets_connections},
+          {"merge_over_forgotten_connection", merge_over_forgotten_connection},
           {"lose_relay_of_forwarded_writes", lose_relay_of_forwarded_writes},
           {"servers_lack_request_memory", run_servers_lack_request_memory}};
 }

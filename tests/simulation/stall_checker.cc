@@ -118,12 +118,29 @@ void StallChecker::check_operation(const ClientNode& client, TestVolume& volume,
     }
     wait.quorums.emplace_back(key, *quorum);
   }
-  // The client cannot notice that an idle connection was forgotten before it needs it.
-  if (environment_.network.has_forgotten_connection(client.get_host())) {
+  // A process cannot notice that an idle connection was forgotten before it needs it.
+  if (has_forgotten_connection(client, wait.quorums)) {
     wait.start_time += kReconnectionTime;
   }
   wait.overloaded_time = sum_overloaded_time(client, wait.quorums);
   waits.emplace(std::pair(&volume, operation_id), std::move(wait));
+}
+
+bool StallChecker::has_forgotten_connection(const ClientNode& client,
+                                            const QuorumList& quorums) const {
+  SimulatedNetwork& network = environment_.network;
+  for (const auto& [key, server_ids] : quorums) {
+    for (const ServerId first_id : server_ids) {
+      for (const ServerId second_id : server_ids) {
+        if (first_id < second_id &&
+            network.has_forgotten_connection(cluster_.get_server(first_id).get_host(),
+                                             cluster_.get_server(second_id).get_host())) {
+          return true;
+        }
+      }
+    }
+  }
+  return network.has_forgotten_connection(client.get_host(), client.get_host());
 }
 
 bool StallChecker::can_obtain_map(const ClientNode& client) const {

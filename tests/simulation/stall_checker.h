@@ -47,6 +47,9 @@ class StallChecker {
                        WaitTable& waits);
   /// Returns at least the first epoch of the guest's attachment, which waits until a server has it.
   Epoch bound_first_epoch(const ClientNode& client, const std::shared_ptr<Guest>& guest);
+  /// Considers the client's connections, and those over which a quorum's members merge a chunk.
+  [[nodiscard]] bool has_forgotten_connection(const ClientNode& client,
+                                              const QuorumList& quorums) const;
   /// Returns whether the client has the newest epoch, or reaches a monitor or a server of its own
   /// map that has a later epoch.
   [[nodiscard]] bool can_obtain_map(const ClientNode& client) const;
