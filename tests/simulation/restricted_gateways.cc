@@ -48,6 +48,17 @@ std::unique_ptr<Volume> attach_by_force(Simulation& simulation, const std::strin
   return volume;
 }
 
+/// The clone's name is "clone".
+void create_empty_clone(Simulation& simulation, std::uint64_t size_bytes) {
+  OperatorNode& operator_node = simulation.cluster.get_operator();
+  operator_node.create_volume("template", size_bytes);
+  proto::SnapshotRequest request;
+  request.set_name("template@first");
+  request.set_clone_name("clone");
+  operator_node.execute_request(kCreateSnapshot, request);
+  operator_node.execute_request(kCloneSnapshot, request);
+}
+
 }  // namespace
 
 void restrict_clients(Simulation& simulation) {
@@ -74,13 +85,7 @@ void lose_clone_during_origin_reads(Scheduler& scheduler) {
   parameters.workload.client_count = 2;
   Simulation simulation(scheduler, parameters);
   restrict_clients(simulation);
-  OperatorNode& operator_node = simulation.cluster.get_operator();
-  operator_node.create_volume("template", kReadCount * kChunkBytes);
-  proto::SnapshotRequest request;
-  request.set_name("template@first");
-  request.set_clone_name("clone");
-  operator_node.execute_request(kCreateSnapshot, request);
-  operator_node.execute_request(kCloneSnapshot, request);
+  create_empty_clone(simulation, kReadCount * kChunkBytes);
 
   const std::deque<ClientNode>& nodes = simulation.workload.get_clients();
   std::uint64_t completed_count = 0;
@@ -101,6 +106,27 @@ void lose_clone_during_origin_reads(Scheduler& scheduler) {
     regained->read_data(kChunkBytes - kBlockBytes, kBlockBytes, callback);
   });
   require_condition(data.has_value(), "the next attachment reads the origin again");
+}
+
+void flatten_clone_during_origin_reads(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_low_latency_parameters(scheduler, 4));
+  restrict_clients(simulation);
+  create_empty_clone(simulation, kChunkBytes);
+  const std::unique_ptr<Volume> clone =
+      attach_by_force(simulation, "clone", simulation.workload.get_clients().front());
+  // The flatten of an empty clone needs only a listing.
+  lose_requests(simulation.cluster.get_servers(), kReadBlocks);
+  bool has_read_succeeded = false;
+  clone->read_data(0, kBlockBytes,
+                   [&](const auto& data) { has_read_succeeded = data.has_value(); });
+  proto::SnapshotRequest request;
+  request.set_name("clone");
+  simulation.cluster.get_operator().execute_request(kFlattenVolume, request);
+  scheduler.run_for(10s);
+  require_condition(simulation.cluster.get_operator().fetch_volume("clone").origins().empty(),
+                    "the clone is flattened");
+  simulation.remove_faults();
+  simulation.cluster.wait_until("the read has succeeded", [&] { return has_read_succeeded; });
 }
 
 }  // namespace kobalt

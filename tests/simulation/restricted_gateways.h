@@ -15,4 +15,7 @@ void permit_attach(Simulation& simulation, const std::string& name, const Client
 /// A scenario: the gateway loses a clone, and with it the origin that it is reading.
 void lose_clone_during_origin_reads(Scheduler& scheduler);
 
+/// A read that began before the end of a flatten succeeds without the grant of the origin.
+void flatten_clone_during_origin_reads(Scheduler& scheduler);
+
 }  // namespace kobalt

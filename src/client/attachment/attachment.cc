@@ -124,10 +124,16 @@ bool Attachment::are_lower_layers_settled() const {
 }
 
 void Attachment::fence_attachment() {
+  if (!state_.is_fenced) {
+    spdlog::warn("{}", state_.make_fenced_error().value().message);
+  }
+  fence_without_warning();
+}
+
+void Attachment::fence_without_warning() {
   if (std::exchange(state_.is_fenced, true)) {
     return;
   }
-  spdlog::warn("{}", state_.make_fenced_error().value().message);
   is_fenced_without_lease_ = !state_.has_lease(get_loop().get_time());
   if (fence_handler_) {
     fence_handler_();

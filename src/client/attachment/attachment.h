@@ -76,6 +76,7 @@ class Attachment final : private LeaseHolder, private OperationDriver::Listener 
   void report_flatten_failure(proto::FlattenFailure failure);
   void extend_lease(TimePoint start_time, TimePoint expiry_time) override;
   void fence_attachment() override;
+  void fence_without_warning();
   /// Gives up the lease, before a detach.
   void stop_renewals();
 

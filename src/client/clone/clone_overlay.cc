@@ -30,6 +30,7 @@ void CloneOverlay::release_origin_when_fenced() {
 
 void CloneOverlay::stop_using_origin() {
   uses_origin_ = false;
+  origin_reader_.reset();
   attachment_.report_flattened();
 }
 

@@ -64,7 +64,7 @@ void Origin::remove_reader() {
   if (--reader_count_ == 0 && !is_mutated("grant_keep_reading_lost_origin")) {
     // Usually the last clone is being destroyed, and the origin with it.
     fence_timer_.start({}, [this] {
-      snapshot_.fence_attachment();
+      snapshot_.fence_without_warning();
       parent_reader_.reset();
     });
   }

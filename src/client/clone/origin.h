@@ -17,9 +17,9 @@ class Origin {
   Origin(AttachmentContext& context, OriginCache& cache, const proto::Origin& snapshot,
          std::shared_ptr<Origin> parent);
 
-  /// Each clone holds the result until it is fenced. When none does, the origin's reads fail:
-  /// servers refuse those of a restricted gateway that has lost its clones, and they would never
-  /// end.
+  /// Each clone holds the result until it is fenced or flattened. When none does, the origin's
+  /// reads fail: servers refuse those of a restricted gateway that has lost its clones, and they
+  /// would never end.
   [[nodiscard]] std::shared_ptr<void> add_reader();
   [[nodiscard]] bool is_fenced() const { return snapshot_.get_state().is_fenced; }
 
