@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "monitor/servers/loss_acceptance.h"
+#include "protocol/messages/monitor_methods.h"
 #include "simulation/disk_inspector.h"
 #include "simulation/disk_steps.h"
 #include "simulation/recovery_steps.h"
@@ -75,8 +76,9 @@ void salvage_retained_copy(Scheduler& scheduler) {
   require_salvage(simulation, simulation.environment.parameters.monitor.rebuild_delay + 5s);
 }
 
-/// As above, but the other two get images from before the writes, so there are four copies.
-void leave_four_copies(Simulation& simulation) {
+/// As above, but the other two get images from before the writes, so there are four copies. Returns
+/// one of those two.
+ServerNode& leave_four_copies(Simulation& simulation) {
   const auto [replaced, second, third] = shuffle_replicas(simulation);
   const std::array images{std::pair(second, second->get_disks().front().take_snapshot()),
                           std::pair(third, third->get_disks().front().take_snapshot())};
@@ -85,6 +87,7 @@ void leave_four_copies(Simulation& simulation) {
     server->lose_power();
     server->get_disks().front().restore_snapshot(image);
   }
+  return *third;
 }
 
 void salvage_fourth_copy(Scheduler& scheduler) {
@@ -122,6 +125,26 @@ void resume_interrupted_salvage(Scheduler& scheduler) {
   require_condition(accept_loss(simulation).partition_ids_size() == 1, "the salvage resumes");
   require_condition(count_unsalvaged_copies() == 0, "every copy is merged");
   simulation.require_convergence();
+}
+
+/// A server with an outdated disk restarts, and its first report is late. The only target of a
+/// rebuild is the server that retains the intact copy.
+void keep_retained_copy_until_salvage(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, 4));
+  ServerNode& outdated = leave_four_copies(simulation);
+  simulation.remove_faults();
+  const Duration delay = simulation.environment.parameters.monitor.rebuild_delay + 5s;
+  scheduler.run_for(delay);
+  override_commit_quorum(simulation);
+  scheduler.run_for(delay);
+  outdated.crash_process();
+  lose_requests(simulation.cluster.get_monitors(), kHeartbeat.id);
+  outdated.start_process();
+  scheduler.run_until([&] { return outdated.find_context() != nullptr; });
+  outdated.set_paused(true);
+  std::ranges::for_each(simulation.cluster.get_monitors(), &Node::clear_loss_probabilities);
+  scheduler.run_for(3s);
+  require_salvage(simulation, delay);
 }
 
 /// Damages one block, after which the disk opens only for salvage.
@@ -190,6 +213,7 @@ std::vector<Scenario> list_salvage_scenarios() {
           {"salvage_retained_copy", salvage_retained_copy},
           {"salvage_fourth_copy", salvage_fourth_copy},
           {"resume_interrupted_salvage", resume_interrupted_salvage},
+          {"keep_retained_copy_until_salvage", keep_retained_copy_until_salvage},
           {"keep_damaged_disk_without_etcd", keep_damaged_disk_without_etcd},
           {"salvage_damaged_disk", salvage_damaged_disk}};
 }

@@ -349,13 +349,16 @@ void Reconfiguration::count_incoming_moves(const ServerSet& replicas, const Serv
 std::vector<ReplicaKey> Reconfiguration::select_deletable_copies() const {
   std::vector<ReplicaKey> copies;
   for (const auto& [copy, leave_epoch] : state_.get_retained_copies()) {
-    const auto needs_space = [&, key = copy] {
-      return tracker_.get_space(key.server_id).is_nearly_full() &&
-             has_usable_majority(map_.rows[key.partition_id].replicas, key.partition_id);
+    // A replica that has not reported since its registration may have lost its data.
+    const auto may_delete_early = [&, key = copy] {
+      return (blocking_copies_.contains(key) ||
+              tracker_.get_space(key.server_id).is_nearly_full()) &&
+             map_.rows[key.partition_id].replicas.has_majority([&](ServerId server_id) {
+               return tracker_.get_copy_state(server_id, key.partition_id) > CopyState::kFailed;
+             });
     };
     if (tracker_.is_up(copy.server_id) && !awaits_salvage(state_, copy) &&
-        (tracker_.is_fully_replicated(copy.partition_id) || blocking_copies_.contains(copy) ||
-         needs_space())) {
+        (tracker_.is_fully_replicated(copy.partition_id) || may_delete_early())) {
       copies.push_back(copy);
     }
   }
