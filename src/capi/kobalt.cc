@@ -8,6 +8,7 @@
 #include <new>
 #include <system_error>
 
+#include "base/utf8.h"
 #include "capi/error_status.h"
 #include "capi/handles.h"
 #include "security/secret.h"
@@ -132,6 +133,9 @@ int create_client(const char* config_path, const char* holder_name, kobalt_clien
   if (holder_name == nullptr || *holder_name == '\0' || client == nullptr) {
     return report_invalid_argument("holder_name is NULL or empty, or client is NULL");
   }
+  if (!is_valid_utf8(holder_name)) {
+    return report_invalid_argument("holder_name is not UTF-8");
+  }
   static std::once_flag logger_flag;
   std::call_once(logger_flag, kobalt::replace_initial_logger);
   const auto config = kobalt::load_cluster_config(config_path == nullptr ? "" : config_path);
@@ -178,6 +182,9 @@ int kobalt_submit_attach(kobalt_client* client, const char* name, unsigned flags
   return call_client(client, [&] {
     if (name == nullptr || volume == nullptr) {
       return report_invalid_argument("name or volume is NULL");
+    }
+    if (!kobalt::is_valid_utf8(name)) {
+      return report_invalid_argument("name is not UTF-8");
     }
     if (flags != 0 && flags != KOBALT_ATTACH_FORCE) {
       return report_invalid_argument(fmt::format("flags={:#x} has an unknown bit", flags));

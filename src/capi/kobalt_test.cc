@@ -62,6 +62,13 @@ TEST_F(CApiTest, RefusesInvalidArguments) {
   EXPECT_EQ(kobalt_wait_completions(client_, &completion_, 0, 0), -EINVAL);
 }
 
+TEST_F(CApiTest, RefusesNamesThatAreNotUtf8) {
+  kobalt_client* client = nullptr;
+  EXPECT_EQ(kobalt_create_client(directory_.get_path("kobalt.toml").c_str(), "\xff", &client),
+            -EINVAL);
+  EXPECT_EQ(kobalt_submit_attach(client_, "\xff", 0, &volume_, nullptr), -EINVAL);
+}
+
 TEST_F(CApiTest, WaitReturnsNothingAfterItsTimeout) {
   constexpr Duration kTimeout = std::chrono::milliseconds(20);
   ASSERT_EQ(kobalt_submit_attach(client_, "disk", 0, &volume_, nullptr), 0);
