@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "admin/attachments.h"
+#include "admin/snapshots.h"
+#include "admin/trash.h"
 #include "admin/volumes.h"
 #include "base/content_hash.h"
 #include "protocol/messages/access_methods.h"
@@ -21,6 +23,7 @@ constexpr std::string_view kStartedStage = "started";
 constexpr std::string_view kCompletedStage = "completed";
 constexpr std::string_view kDetachingStage = "detaching";
 constexpr std::string_view kRefusedStage = "refused";
+constexpr std::string_view kResolvedStage = "resolved";
 
 /// The errors after which a caller does not repeat a request.
 constexpr std::array kFinalErrorCodes = {
@@ -29,9 +32,11 @@ constexpr std::array kFinalErrorCodes = {
     ErrorCode::kInUse,           ErrorCode::kFailedPrecondition,
     ErrorCode::kFenced};
 
-Result<void> record_token(const ApiCall& call, std::uint64_t token) {
+Result<void> record_token(const ApiCall& call, std::uint64_t token,
+                          std::initializer_list<std::uint64_t> detail_tokens = {}) {
   proto::CommandQuery query;
   query.set_request_token(token);
+  query.mutable_detail_tokens()->Add(detail_tokens.begin(), detail_tokens.end());
   return call.session.call_monitor(kRecordCommand, query).map(kIgnoreReply);
 }
 
@@ -105,7 +110,54 @@ Result<void> record_outcome(const ApiCall& call, std::optional<ErrorCode> code) 
 }
 
 std::string format_target_stage(const proto::VolumeInfo& volume) {
-  return fmt::format("volume {}", volume.volume_id());
+  return fmt::format("volume {} {}", volume.volume_id(), volume.snapshot_id());
+}
+
+/// `name` is VOLUME or VOLUME@SNAPSHOT. The result has only `volume_id` and `snapshot_id`.
+Result<proto::VolumeInfo> fetch_target_ids(Session& session, const std::string& name) {
+  const std::size_t separator = name.find('@');
+  return list_snapshots(session, {name.substr(0, separator)})
+      .and_then([&](const proto::SnapshotList& list) -> Result<proto::VolumeInfo> {
+        proto::VolumeInfo target;
+        target.set_volume_id(list.volume_id());
+        if (separator != std::string::npos) {
+          const proto::SnapshotInfo* snapshot = find_snapshot(list, name.substr(separator + 1));
+          if (snapshot == nullptr) {
+            return make_error(ErrorCode::kNotFound, "snapshot '{}' does not exist", name);
+          }
+          target.set_snapshot_id(snapshot->snapshot_id());
+        }
+        return target;
+      });
+}
+
+/// See pin_targets. `fetch_ids` returns the ids of the targets as text.
+Result<void> pin_ids(const ApiCall& call, absl::FunctionRef<Result<std::string>()> fetch_ids) {
+  if (call.request.idempotency_key.empty()) {
+    return {};
+  }
+  const Result<std::string> ids = fetch_ids();
+  if (!ids) {
+    // The change itself reports an invalid or absent name, or recognizes its earlier effect.
+    return std::ranges::count(kFinalErrorCodes, ids.error().code) > 0 ? Result<void>()
+                                                                      : forward_error(ids);
+  }
+  const std::uint64_t ids_token =
+      derive_stage_token(call, fmt::format("{} {}", kResolvedStage, *ids));
+  return has_stage(call, kResolvedStage).and_then([&](bool is_resolved) {
+    if (!is_resolved) {
+      return record_token(call, derive_stage_token(call, kResolvedStage), {ids_token});
+    }
+    return has_token(call, ids_token).and_then([&](bool is_same) -> Result<void> {
+      if (is_same) {
+        return {};
+      }
+      return tolerate_repetition(
+          call, make_error(ErrorCode::kNotFound,
+                           "the name of this request's volume or snapshot has been reused since "
+                           "the first request with this Idempotency-Key"));
+    });
+  });
 }
 
 /// Returns the export session of the call's gateway, or else the oldest one. Returns 0 for none.
@@ -124,31 +176,37 @@ std::uint64_t find_session_id(const ApiCall& call, const proto::VolumeInfo& volu
 std::string format_attachment_stage(const ApiCall& call, std::string_view stage,
                                     const proto::VolumeInfo& volume) {
   if (call.arguments.contains("snapshot")) {
-    return fmt::format("{} {}", stage, volume.volume_id());
+    return fmt::format("{} {}", stage, format_target_stage(volume));
   }
   return fmt::format("{} {} {} {}", stage, volume.volume_id(), volume.exclusive_generation(),
                      find_session_id(call, volume));
 }
 
-/// Returns a volume with the id 0 if none has the call's name.
+/// Returns a volume with the id 0 if none has the call's name, or the call's snapshot, whose id it
+/// also sets.
 Result<proto::VolumeInfo> fetch_named_volume(const ApiCall& call) {
-  Result<proto::VolumeInfo> volume = call.session.fetch_volume(call.get_string("name"));
+  const std::string name = call.get_string("name");
+  Result<proto::VolumeInfo> volume =
+      call.arguments.contains("snapshot")
+          ? fetch_target_ids(call.session, name + "@" + call.get_string("snapshot"))
+          : call.session.fetch_volume(name);
   return get_error_code(volume) == ErrorCode::kNotFound ? proto::VolumeInfo() : std::move(volume);
 }
 
 Result<void> record_attachment(const ApiCall& call, std::string_view stage,
                                const proto::VolumeInfo& volume) {
-  return record_stage(call, format_attachment_stage(call, stage, volume)).and_then([&] {
-    return record_stage(call, stage);
-  });
+  return record_token(call, derive_stage_token(call, stage),
+                      {derive_stage_token(call, format_attachment_stage(call, stage, volume))});
 }
 
 /// The first copy of the call records the attachment, and later ones compare it.
 Result<CallProgress> compare_attachment(const ApiCall& call, const proto::VolumeInfo& volume) {
   return has_stage(call, kStartedStage).and_then([&](bool has_started) -> Result<CallProgress> {
     if (!has_started) {
-      return record_stage(call, format_target_stage(volume))
-          .and_then([&] { return record_attachment(call, kStartedStage, volume); })
+      return record_token(
+                 call, derive_stage_token(call, kStartedStage),
+                 {derive_stage_token(call, format_target_stage(volume)),
+                  derive_stage_token(call, format_attachment_stage(call, kStartedStage, volume))})
           .map([] { return CallProgress::kFirstCopy; });
     }
     const Result<bool> is_target = has_stage(call, format_target_stage(volume));
@@ -213,7 +271,11 @@ std::uint64_t derive_request_token(const ApiCall& call) {
 }
 
 std::uint64_t derive_attach_token(const ApiCall& call) {
-  return derive_stage_token(call, "attach");
+  return call.request.idempotency_key.empty() ? 0 : derive_stage_token(call, "attach");
+}
+
+Result<bool> has_opened_export(const ApiCall& call) {
+  return has_token(call, derive_attach_token(call));
 }
 
 Result<void> run_unless_completed(const ApiCall& call, absl::FunctionRef<Result<void>()> workflow) {
@@ -233,6 +295,25 @@ Result<void> tolerate_repetition(const ApiCall& call, const Result<void>& result
   return has_token(call, derive_request_token(call)).and_then([&](bool is_recorded) {
     return is_recorded ? Result<void>() : result;
   });
+}
+
+Result<void> pin_targets(const ApiCall& call, const std::vector<std::string>& names) {
+  return pin_ids(call, [&]() -> Result<std::string> {
+    std::string ids;
+    for (const std::string& name : names) {
+      const Result<proto::VolumeInfo> target = fetch_target_ids(call.session, name);
+      if (!target) {
+        return forward_error(target);
+      }
+      ids += format_target_stage(*target);
+    }
+    return ids;
+  });
+}
+
+Result<void> pin_trashed_volume(const ApiCall& call, const VolumeReference& trashed) {
+  return pin_ids(
+      call, [&] { return fetch_trashed_volume(call.session, trashed).map(format_target_stage); });
 }
 
 Result<HttpResponse> track_outcome(const ApiCall& call,

@@ -3,7 +3,9 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "api/api_call.h"
 
@@ -18,8 +20,12 @@ inline constexpr std::string_view kApiHolderMark = "the API of ";
 /// idempotency key get the same one, so the leader executes the command once.
 std::uint64_t derive_request_token(const ApiCall& call);
 
-/// Returns the nonzero AttachExportRequest.attach_token of the call and its repetitions.
+/// Returns the AttachExportRequest.attach_token of the call and its repetitions, or 0 without a
+/// key.
 std::uint64_t derive_attach_token(const ApiCall& call);
+
+/// Returns whether a gateway has opened a volume's export for a copy of the call.
+Result<bool> has_opened_export(const ApiCall& call);
 
 /// Runs `workflow`, unless it has succeeded in an earlier copy of the call.
 Result<void> run_unless_completed(const ApiCall& call, absl::FunctionRef<Result<void>()> workflow);
@@ -27,6 +33,14 @@ Result<void> run_unless_completed(const ApiCall& call, absl::FunctionRef<Result<
 /// Turns kNotFound into success if an earlier copy of the call has removed the name that it looks
 /// up.
 Result<void> tolerate_repetition(const ApiCall& call, const Result<void>& result);
+
+/// Precedes a change of the volumes or snapshots `names`. The first copy of the call records their
+/// ids. A later copy that finds other ids fails with kNotFound, unless the leader has the request
+/// token and so ignores the change.
+Result<void> pin_targets(const ApiCall& call, const std::vector<std::string>& names);
+
+/// Like pin_targets, for the volume that fetch_trashed_volume selects.
+Result<void> pin_trashed_volume(const ApiCall& call, const VolumeReference& trashed);
 
 /// Runs `operation`, unless another copy of the call was refused. A final outcome of a change with
 /// a key is recorded before it is returned, even if nothing changed, so a late copy has no effect.

@@ -115,12 +115,16 @@ Result<HttpResponse> handle_get(const ApiCall& call) {
 
 Result<HttpResponse> handle_delete(const ApiCall& call) {
   const std::string name = call.get_string("name");
-  return apply_if_exists(call, delete_volume(call.session, name)).map(respond_with_name(name));
+  const Result<void> result =
+      pin_targets(call, {name}).and_then([&] { return delete_volume(call.session, name); });
+  return apply_if_exists(call, result).map(respond_with_name(name));
 }
 
 Result<HttpResponse> change_named_volume(const ApiCall& call, VolumeWorkflow change) {
-  return track_target(
-             call, [&] { return call.session.fetch_volume(call.get_string("name")); }, change)
+  const std::string name = call.get_string("name");
+  const auto fetch_target = [&] { return call.session.fetch_volume(name); };
+  return pin_targets(call, {name})
+      .and_then([&] { return track_target(call, fetch_target, change); })
       .map(kMakeObjectResponse);
 }
 
@@ -146,7 +150,9 @@ Result<HttpResponse> handle_rename(const ApiCall& call) {
 
 Result<HttpResponse> handle_flatten(const ApiCall& call) {
   const std::string name = call.get_string("name");
-  return flatten_volume(call.session, name).map(respond_with_name(name));
+  return pin_targets(call, {name})
+      .and_then([&] { return flatten_volume(call.session, name); })
+      .map(respond_with_name(name));
 }
 
 bool may_have_taken_effect(CallProgress progress) {
@@ -198,13 +204,16 @@ Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
   }
   if ((options.is_forced && options.may_exist) ||
       (progress != CallProgress::kFirstCopy && !is_snapshot_name(options.name))) {
-    const Result<proto::VolumeInfo> volume = call.session.fetch_volume(options.name);
+    // Read before the volume, because an earlier copy may open the export in between.
+    const Result<bool> was_exported = has_opened_export(call);
+    const Result<proto::VolumeInfo> volume = was_exported.and_then(
+        [&](bool /*value*/) { return call.session.fetch_volume(options.name); });
     if (!volume) {
       return forward_error(volume);
     }
     const bool is_holder = volume->holder() == options.gateway_name;
     const bool is_member = is_holder || volume->standby() == options.gateway_name;
-    if (!is_member && (progress == CallProgress::kCompleted ||
+    if (!is_member && (progress == CallProgress::kCompleted || *was_exported ||
                        (progress == CallProgress::kReattached && !volume->holder().empty()))) {
       return refuse_superseded_attach(options.name);
     }
@@ -276,14 +285,21 @@ Result<HttpResponse> handle_snapshot_list(const ApiCall& call) {
 
 Result<HttpResponse> handle_snapshot_create(const ApiCall& call) {
   const std::string name = get_target_name(call);
-  return create_snapshots(call.session, {name}, call.get_flag("may_exist"))
+  return pin_targets(call, {call.get_string("name")})
+      .and_then([&] { return create_snapshots(call.session, {name}, call.get_flag("may_exist")); })
       .map(respond_with_name(name, HttpStatus::created));
 }
 
 Result<HttpResponse> handle_snapshot_group(const ApiCall& call) {
   const std::vector<std::string> names = call.arguments.at("names");
+  std::vector<std::string> volume_names = names;
+  for (std::string& name : volume_names) {
+    name = name.substr(0, name.find('@'));
+  }
   const auto create_group = [&] {
-    return create_snapshots(call.session, names, call.get_flag("may_exist"));
+    return pin_targets(call, volume_names).and_then([&] {
+      return create_snapshots(call.session, names, call.get_flag("may_exist"));
+    });
   };
   return run_unless_completed(call, create_group).map([&] {
     return make_json_response({{"names", names}}, HttpStatus::created);
@@ -292,26 +308,34 @@ Result<HttpResponse> handle_snapshot_group(const ApiCall& call) {
 
 Result<HttpResponse> handle_snapshot_delete(const ApiCall& call) {
   const std::string name = get_target_name(call);
-  return apply_if_exists(call, delete_snapshot(call.session, {name})).map(respond_with_name(name));
+  const Result<void> result =
+      pin_targets(call, {name}).and_then([&] { return delete_snapshot(call.session, {name}); });
+  return apply_if_exists(call, result).map(respond_with_name(name));
 }
 
 Result<HttpResponse> handle_rollback(const ApiCall& call) {
   const std::string name = get_target_name(call);
-  return roll_back_volume(call.session, name).map(respond_with_name(name));
+  return pin_targets(call, {name})
+      .and_then([&] { return roll_back_volume(call.session, name); })
+      .map(respond_with_name(name));
 }
 
 Result<HttpResponse> handle_clone(const ApiCall& call) {
   const std::string clone_name = call.get_string("new_name");
   const auto workflow = call.get_flag("may_exist") ? ensure_clone : clone_snapshot;
-  return workflow(call.session, get_target_name(call), clone_name)
+  const std::string name = get_target_name(call);
+  return pin_targets(call, {name})
+      .and_then([&] { return workflow(call.session, name, clone_name); })
       .map(respond_with_name(clone_name, HttpStatus::created));
 }
 
 Result<HttpResponse> handle_trash(const ApiCall& call) {
   const std::string name = call.get_string("name");
   const std::chrono::seconds retention(call.get_integer("retention_seconds"));
-  return apply_if_exists(call, trash_volume(call.session, name, retention).map(kIgnoreReply))
-      .map(respond_with_name(name));
+  const Result<proto::VolumeInfo> trashed = pin_targets(call, {name}).and_then([&] {
+    return trash_volume(call.session, name, retention);
+  });
+  return apply_if_exists(call, trashed.map(kIgnoreReply)).map(respond_with_name(name));
 }
 
 Result<HttpResponse> handle_trash_list(const ApiCall& call) {
@@ -328,6 +352,9 @@ Result<HttpResponse> handle_trash_list(const ApiCall& call) {
 
 Result<HttpResponse> handle_restore(const ApiCall& call) {
   const VolumeReference trashed{call.get_string("name"), call.get_integer("id")};
+  if (const Result<void> pinned = pin_trashed_volume(call, trashed); !pinned) {
+    return forward_error(pinned);
+  }
   return track_target(
              call, [&] { return fetch_trashed_volume(call.session, trashed); },
              [&] { return restore_volume(call.session, trashed, call.get_string("new_name")); })
@@ -335,9 +362,12 @@ Result<HttpResponse> handle_restore(const ApiCall& call) {
 }
 
 Result<HttpResponse> handle_purge(const ApiCall& call) {
-  const std::string name = call.get_string("name");
-  return apply_if_exists(call, purge_volume(call.session, {name, call.get_integer("id")}))
-      .map(respond_with_name(name));
+  const VolumeReference trashed{call.get_string("name"), call.get_integer("id")};
+  // `if_exists` does not apply to a reused name, because the earlier volume may be in the trash
+  // too.
+  return pin_trashed_volume(call, trashed)
+      .and_then([&] { return apply_if_exists(call, purge_volume(call.session, trashed)); })
+      .map(respond_with_name(trashed.name));
 }
 
 }  // namespace

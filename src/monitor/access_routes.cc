@@ -76,6 +76,9 @@ Result<proto::Empty> find_command(Leader& /*leader*/, ChangeDraft& draft,
 Result<proto::Empty> record_token(Leader& /*leader*/, ChangeDraft& draft,
                                   const proto::CommandQuery& query) {
   draft.add_command(query.request_token());
+  for (const std::uint64_t token : query.detail_tokens()) {
+    draft.add_command(token);
+  }
   return {};
 }
 

@@ -1,6 +1,7 @@
 """Copies of API requests whose first outcome changed nothing."""
 
 import contextlib
+import json
 import socket
 import subprocess
 import time
@@ -84,19 +85,86 @@ def test_late_copy_with_may_exist_creates_nothing(cluster, api):
     assert api.list_names("/v1/volumes") == ["template"]
 
 
-def test_change_on_a_closed_connection_is_not_executed(cluster, api):
-    cluster.create_volume("disk", MIB)
+def send_half_closed(cluster, api, method, path, body=None, headers=None):
+    """Returns the response's status."""
     with contextlib.closing(api.open_connection()) as connection:
         connection.connect()
         # The request and the FIN arrive in one segment, even if SIGSTOP is delivered late.
         connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
         cluster.pause_processes("monitor-1")
-        connection.request("DELETE", "/v1/volumes/disk", headers=api.headers)
+        connection.request(method, path, body and json.dumps(body), api.headers | (headers or {}))
         # SSLSocket.shutdown would discard the TLS state.
         socket.socket.shutdown(connection.sock, socket.SHUT_WR)
         cluster.resume_processes("monitor-1")
-        assert connection.getresponse().status == 503
+        return connection.getresponse().status
+
+
+def test_change_on_a_closed_connection_is_not_executed(cluster, api):
+    cluster.create_volume("disk", MIB)
+    assert send_half_closed(cluster, api, "DELETE", "/v1/volumes/disk") == 503
     assert api.list_names("/v1/volumes") == ["disk"]
+
+
+def test_repetition_after_503_spares_a_later_target(cluster, api):
+    requests = [
+        ("POST", "/v1/volumes/disk/resize", {"size_bytes": 2 * MIB}),
+        ("POST", "/v1/volumes/disk/limit", {"iops_limit": 9000}),
+        ("POST", "/v1/volumes/disk/flatten", None),
+        ("POST", "/v1/volumes/disk/snapshots", {"snapshot": "single"}),
+        ("POST", "/v1/snapshot-groups", {"names": ["kept@group", "disk@group"]}),
+        ("POST", "/v1/volumes/disk/rename", {"new_name": "renamed"}),
+        ("POST", "/v1/volumes/kept/snapshots/base/rollback", None),
+        ("DELETE", "/v1/volumes/kept/snapshots/base", None),
+        ("POST", "/v1/volumes/kept/snapshots/origin/clone", {"new_name": "clone"}),
+        ("POST", "/v1/volumes/trashed/trash", None),
+        ("DELETE", "/v1/volumes/deleted", None),
+        ("POST", "/v1/trash/restored/restore", None),
+        ("DELETE", "/v1/trash/purged", None),
+        ("DELETE", "/v1/volumes/deleted?if_exists=true", None),
+        ("POST", "/v1/volumes/kept/resize", {"size_bytes": 2 * MIB}),
+    ]
+
+    def create_targets():
+        for name in ("disk", "trashed", "deleted", "restored", "purged"):
+            api.run_request("POST", "/v1/volumes", name=name, size_bytes=MIB)
+        for name in ("restored", "purged"):
+            api.run_request("POST", f"/v1/volumes/{name}/trash")
+        for name in ("base", "origin"):
+            api.run_request("POST", "/v1/volumes/kept/snapshots", snapshot=name)
+
+    cluster.create_volume("kept", MIB)
+    create_targets()
+    for request in requests:
+        assert send_half_closed(cluster, api, *request, KEY_HEADER) == 503, request
+    for name in ("disk", "trashed", "deleted", "kept/snapshots/base", "kept/snapshots/origin"):
+        api.run_request("DELETE", f"/v1/volumes/{name}")
+    for name in ("restored", "purged"):
+        api.run_request("DELETE", f"/v1/trash/{name}")
+    create_targets()
+
+    statuses = [api.send_request(*request, KEY_HEADER).status for request in requests]
+    assert statuses == [404] * (len(requests) - 2) + [200, 200]
+    assert api.list_names("/v1/volumes") == ["deleted", "disk", "kept", "trashed"]
+    assert api.list_names("/v1/volumes/kept/snapshots") == ["base", "origin"]
+    assert api.list_names("/v1/trash") == ["purged", "restored"]
+
+
+def test_attach_whose_monitor_crashed_is_not_repeated_after_a_detach(cluster, api):
+    body = {"gateway": "gateway-2", "migrate": True}
+    attach = ("POST", "/v1/volumes/disk/attach", body, KEY_HEADER)
+    gateway_directory = Path(cluster.read_config()["runtime_directory"]) / "gateway-2"
+    socket_name = Path(cluster.create_and_attach_volume(MIB).partition("socket=")[2]).name
+    # The request waits for the holder's confirmation after the second gateway has the volume.
+    cluster.pause_processes("gateway-1")
+    with contextlib.closing(api.start_request(*attach)):
+        wait_until(lambda: any(gateway_directory.rglob(socket_name)), "the export is open")
+        cluster.kill_processes("monitor-1")
+    cluster.resume_processes("gateway-1")
+    cluster.start_processes("monitor-1")
+    cluster.run_kobalt("volume", "detach", "disk", "--gateway", "gateway-2")
+
+    wait_until(lambda: api.send_request(*attach).status != 503, "the monitor answers")
+    assert api.run_refused(*attach) == (409, "failed_precondition")
 
 
 def test_change_without_a_key_is_not_executed_once_its_caller_has_left(start_cluster):
@@ -225,6 +293,17 @@ def test_repetition_returns_no_later_volume_of_the_same_name(cluster, api):
     for request, body, expected_status in requests:
         assert send_with_key(api, request, **body) == expected_status, request
     assert api.send_request(*rename).json["id"] == renamed["id"]
+
+
+def test_repeated_attach_returns_no_later_snapshot(cluster, api):
+    request = "POST /v1/volumes/disk/snapshots/base/attach"
+    cluster.create_volume("disk", MIB)
+    cluster.run_kobalt("snapshot", "create", "disk@base")
+    assert send_with_key(api, request, gateway="gateway-1") == 200
+    cluster.run_kobalt("volume", "detach", "disk@base")
+    for action in ("delete", "create"):
+        cluster.run_kobalt("snapshot", action, "disk@base")
+    assert send_with_key(api, request, gateway="gateway-1") == 409
 
 
 def test_repeated_attach_returns_no_later_attachment(cluster, api):

@@ -3,6 +3,7 @@
 #include "base/mutation.h"
 #include "monitor/catalog/export_sessions.h"
 #include "monitor/catalog/volume_record.h"
+#include "protocol/messages/access_methods.h"
 #include "protocol/messages/export_address.h"
 
 namespace kobalt {
@@ -107,6 +108,10 @@ Result<proto::OpenExportReply> grant_access(ChangeDraft& draft, proto::VolumeRec
     reply.set_access_token(volume.access_token());
     *reply.mutable_record() = *record;
     record_command(draft, volume, 0);
+    // A repetition of an API request needs the token after a detach has ended the record.
+    if ((record->attach_token() & kStageTokenMask) == kStageTokenMask) {
+      draft.add_command(record->attach_token());
+    }
     draft.put_volume(volume);
   }
   *reply.mutable_volume() = describe_volume(volume);
