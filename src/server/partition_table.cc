@@ -6,6 +6,7 @@
 #include <iterator>
 
 #include "base/mutation.h"
+#include "protocol/messages/commit_methods.h"
 #include "server/disk/partition_bitmap.h"
 
 namespace kobalt {
@@ -51,6 +52,9 @@ std::vector<RowChange> PartitionTable::follow_map(RecoveryState recovery) {
   std::ranges::set_difference(partitions_, left, std::back_inserter(remaining));
   partitions_.clear();
   std::ranges::set_union(remaining, changed, std::back_inserter(partitions_));
+  if (lacks_recovered_replica()) {
+    assignment_.mark_unassigned_failure();
+  }
   assignment_.assign_partitions(partitions_);
   std::vector<PartitionId> restarted = assignment_.take_changed_partitions();
   std::erase_if(restarted, [&](PartitionId partition_id) { return !is_member_[partition_id]; });
@@ -76,6 +80,19 @@ std::vector<RowChange> PartitionTable::follow_map(RecoveryState recovery) {
   followed_epoch_ = view_.get_epoch();
   ++change_count_;
   return changes;
+}
+
+bool PartitionTable::lacks_recovered_replica() const {
+  Epoch previous_epoch = followed_epoch_;
+  for (const Disk* disk : followed_epoch_ == 0 ? assignment_.get_disks() : DiskList()) {
+    previous_epoch = std::max(previous_epoch, disk->get_record().epoch());
+  }
+  // The recovery may have started from a lower epoch than this server's.
+  return previous_epoch != 0 && view_.get_epoch() > previous_epoch + (kCounterGap / 2) &&
+         std::ranges::any_of(partitions_, [this](PartitionId partition_id) {
+           return view_.get_map().rows[partition_id].replicas.contains(server_id_) &&
+                  assignment_.find_disk(partition_id) == nullptr;
+         });
 }
 
 std::vector<RowChange> PartitionTable::restart_partitions(

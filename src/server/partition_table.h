@@ -107,6 +107,9 @@ class PartitionTable {
   [[nodiscard]] bool may_vote(PartitionId partition_id) const {
     return assignment_.is_writable(partition_id) && !is_held_[partition_id];
   }
+  /// Whether a recovery since the last followed map has restored a row in which the server is a
+  /// replica without a copy. It may have deleted that copy after a move that the recovery lost.
+  [[nodiscard]] bool lacks_recovered_replica() const;
   void reset_progress(PartitionId partition_id, RecoveryState recovery);
   void add_to_report(PartitionId partition_id, proto::PartitionReport& report) const;
   RowChange follow_row(PartitionId partition_id);

@@ -15,13 +15,12 @@
 #include "monitor/state/log_replayer.h"
 #include "monitor/upgrade/finalization.h"
 #include "placement/map_codec.h"
+#include "protocol/messages/commit_methods.h"
 #include "protocol/messages/layer_codec.h"
 
 namespace kobalt {
 namespace {
 
-/// More than monitors issue in the time for which they can run without archiving.
-constexpr std::uint32_t kCounterGap = 1 << 20;
 constexpr std::uint32_t kPerVolumeGap = 1 << 12;
 constexpr Incarnation kIncarnationGap = 1 << 10;
 constexpr std::size_t kMaxListedServers = 20;
@@ -200,6 +199,16 @@ proto::RecoverClusterReply StateRecovery::check_request(const proto::RecoverClus
     reply.set_refusal_reason("no server has sent its copy of the state; start the servers");
     return reply;
   }
+  for (const auto& [server_id, entry] : archive_->get_map().servers) {
+    if (const std::optional<PartitionId> partition_id = find_moved_partition(server_id)) {
+      reply.set_refusal_reason(fmt::format(
+          "partition {} has left server {} since the best copy (epoch={}), whose map therefore "
+          "does "
+          "not locate the data; start the other servers, of which up to five hold a current copy",
+          *partition_id, server_id, archive_->get_map().epoch));
+      return reply;
+    }
+  }
   if (!request.has_outage_token() || request.outage_token() != outage_token) {
     reply.set_refusal_reason(describe_uncertainty());
     reply.set_outage_token(outage_token);
@@ -207,6 +216,27 @@ proto::RecoverClusterReply StateRecovery::check_request(const proto::RecoverClus
   reply.set_was_recovered(reply.refusal_reason().empty());
   reply.set_volume_count(archive_->get_volume_ids().size());
   return reply;
+}
+
+std::optional<PartitionId> StateRecovery::find_moved_partition(ServerId server_id) const {
+  const Offer* offer = find_known_offer(server_id);
+  const ClusterMap& map = archive_->get_map();
+  if (offer == nullptr || offer->request.known_state().epoch() <= map.epoch) {
+    return std::nullopt;
+  }
+  // A missing or rolled-back disk also explains a missing partition.
+  if (const proto::ServerRecord& record = archive_->get_servers().at(server_id);
+      std::ssize(select_intact_disks(record, offer->request.report())) < record.disks_size()) {
+    return std::nullopt;
+  }
+  for (PartitionId partition_id = 0; partition_id < map.rows.size(); ++partition_id) {
+    const PartitionRow& row = map.rows[partition_id];
+    if (row.replicas.contains(server_id) && (!row.is_moving() || row.target.contains(server_id)) &&
+        !absl::c_binary_search(offer->request.partition_ids(), partition_id)) {
+      return partition_id;
+    }
+  }
+  return std::nullopt;
 }
 
 absl::btree_set<ServerId> StateRecovery::list_voters() const {

@@ -53,6 +53,8 @@ class StateRecovery {
 
   /// Returns why the archive may not be the latest state, or an empty string.
   [[nodiscard]] std::string describe_uncertainty() const;
+  /// Returns a partition that the server has left by a move that the archive lacks.
+  [[nodiscard]] std::optional<PartitionId> find_moved_partition(ServerId server_id) const;
   [[nodiscard]] absl::btree_set<ServerId> list_voters() const;
   /// Returns the server's offer, or null if there is none or it has none of the archive's disks.
   [[nodiscard]] const Offer* find_known_offer(ServerId server_id) const;

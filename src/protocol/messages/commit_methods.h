@@ -6,6 +6,10 @@
 
 namespace kobalt {
 
+/// What a recovery adds to the epoch and the other counters. More than monitors issue in the time
+/// for which they can run without archiving.
+inline constexpr std::uint32_t kCounterGap = 1 << 20;
+
 /// A long poll of the leading monitor, which every server keeps open, registered or not. Fails with
 /// kConflict if none of the server's disks counts in the commit quorum.
 inline constexpr Method<proto::CommitReport, proto::CommitOrder> kPollCommits{180};

@@ -131,6 +131,13 @@ void DiskAssignment::assign_partitions(std::span<const PartitionId> member_parti
   delete_garbage();
 }
 
+void DiskAssignment::mark_unassigned_failure() {
+  is_failure_assigned_ = false;
+  for (Disk* disk : disks_) {
+    edit_record(*disk).set_has_unassigned_failure(true);
+  }
+}
+
 void DiskAssignment::resolve_outgoing_copies(std::span<const PartitionId> member_partitions,
                                              bool are_lost) {
   for (Disk* disk : move_ == nullptr ? disks_ : DiskList()) {

@@ -50,6 +50,8 @@ class DiskAssignment {
   /// ones, as failed if a disk was released. The assignment is durable before any later write to
   /// those partitions is.
   void assign_partitions(std::span<const PartitionId> member_partitions);
+  /// Makes assign_partitions place the members that have no copy as failed.
+  void mark_unassigned_failure();
   /// Returns the partitions that have lost or gained a copy since the last call.
   std::vector<PartitionId> take_changed_partitions() { return std::exchange(changed_, {}); }
   /// Starts to delete the copies, except those that are being moved or deleted.
