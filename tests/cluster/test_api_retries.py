@@ -3,7 +3,6 @@
 import contextlib
 import json
 import socket
-import subprocess
 import time
 from pathlib import Path
 
@@ -11,7 +10,7 @@ import nbd
 import pytest
 from api_client import ApiClient
 from dev_cluster import MIB, wait_until
-from test_upgrade import previous, run_as  # noqa: F401
+from test_upgrade import attach_to_previous_gateway, previous  # noqa: F401
 from verified_load import NEW_BLOCK, connect_nbd, wait_for_export, write_range
 
 WORKER_COUNT = 64
@@ -424,17 +423,8 @@ def test_repeated_detach_outlasts_an_upgrade_of_the_gateway(cluster, api, previo
     def send_detach():
         return send_with_key(api, "POST /v1/volumes/disk/detach", gateway="gateway-1")
 
-    def try_attach():
-        return run_as(previous, cluster, "volume", "attach", "disk", check=False).stdout.strip()
-
-    cluster.create_volume("disk", MIB)
-    cluster.stop_processes("gateway-1")
-    options = ["--config", cluster.config_path, "--name", "gateway-1", "--http-address", "off"]
-    with subprocess.Popen([previous.with_name("kobalt-gateway"), *options]) as gateway:
-        try:
-            uri = wait_until(try_attach, "the previous gateway has the volume")
-        finally:
-            gateway.terminate()
+    with attach_to_previous_gateway(cluster, previous) as uri:
+        connect_nbd(uri).shutdown()
     assert send_detach() == 503
     cluster.start_processes("gateway-1")
     write_range(wait_for_export(uri), 0, NEW_BLOCK)

@@ -46,6 +46,12 @@ class Fleet(Deployment):
     def list_monitor_processes(self):
         return [processes["kobalt-monitor"] for processes in self.monitors.values()]
 
+    def restart_monitors(self):
+        for number, process in enumerate(self.list_monitor_processes(), 1):
+            process.terminate()
+            process.wait(TIMEOUT_SECONDS)
+            self.start_process(process.args, self.directory / f"monitor-{number}/restarted.log")
+
     def add_monitor(self, number):
         self.run_admin("monitor", "add", self.get_address(number))
         self.monitors[number] = self.start_monitor(number)
@@ -139,10 +145,7 @@ def test_interrupted_retirement_is_repeated(fleet):
 
 def test_retirement_spares_a_holder_that_the_leader_has_not_heard(fleet):
     with pause_processes([fleet.gateway]):
-        for number, process in enumerate(fleet.list_monitor_processes(), 1):
-            process.terminate()
-            process.wait(TIMEOUT_SECONDS)
-            fleet.start_process(process.args, fleet.directory / f"monitor-{number}/restarted.log")
+        fleet.restart_monitors()
         fleet.run_admin("credential", "rotate")
         fleet.run_admin("credential", "distribute")
         assert "is silent and holds 1 volume" in fleet.run_refused("credential", "retire")

@@ -1,5 +1,6 @@
 """The procedure of docs/upgrading.md, from the real programs of the previous release."""
 
+import contextlib
 import errno
 import functools
 import os
@@ -58,6 +59,23 @@ def start_as(program, cluster, *names):
 def restart_as(program, cluster, *names):
     cluster.stop_processes(*names)
     start_as(program, cluster, *names)
+
+
+@contextlib.contextmanager
+def attach_to_previous_gateway(cluster, previous):
+    """Replaces gateway-1 by one of the previous release, and yields the URI of a new `disk`."""
+
+    def try_attach():
+        return run_as(previous, cluster, "volume", "attach", "disk", check=False).stdout.strip()
+
+    cluster.create_volume("disk", MIB)
+    cluster.stop_processes("gateway-1")
+    options = ["--config", cluster.config_path, "--name", "gateway-1", "--http-address", "off"]
+    with subprocess.Popen([previous.with_name("kobalt-gateway"), *options]) as gateway:
+        try:
+            yield wait_until(try_attach, "the previous gateway has the volume")
+        finally:
+            gateway.terminate()
 
 
 def get_upgrade_status(cluster):
@@ -346,3 +364,15 @@ def test_lost_disk_of_an_upgraded_server_is_named_by_previous_monitors(start_pre
 
     restart_as(CURRENT, cluster, "monitor-1")
     cluster.wait_until_healthy()
+
+
+def test_gateway_that_returned_to_the_previous_release_is_up(start_cluster, previous):
+    def get_gateway_states():
+        return [
+            (entry["state"], entry["version"]) for entry in cluster.query_json("gateway", "list")
+        ]
+
+    cluster = start_cluster(servers=3)
+    wait_until(get_gateway_states, "the gateway has reported")
+    with attach_to_previous_gateway(cluster, previous):
+        wait_until(lambda: get_gateway_states() == [("up", "")], "its report has expired")

@@ -26,9 +26,9 @@ proto::GatewayList build_gateway_list(const ClusterState& state, const GatewayTa
         (volume.is_shareable() || find_export_session(volume, volume.holder()) != nullptr)) {
       // A gateway of release 0.1.0 sends no reports, but renews its leases.
       if (proto::GatewayInfo& holder = count_volume(volume.holder());
-          holder.version().empty() && volume.is_attached() &&
-          !leases.is_holder_silent(volume, now)) {
+          !holder.is_up() && volume.is_attached() && !leases.is_holder_silent(volume, now)) {
         holder.set_is_up(true);
+        holder.clear_version();
       }
     }
   }
