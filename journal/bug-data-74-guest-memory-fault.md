@@ -2,7 +2,8 @@
 
 - **Found by** an independent test of the guest interfaces against their specifications, run by a model. No release had the bug.
 - **How it showed.** The file system of a vhost-user guest's memory file was full during one read. From then on the guest's
-  writes stored zeros and its reads delivered nothing, all with success.
+  writes stored zeros and its reads delivered nothing, all with success. That guest was a scripted driver; with Linux the disk hung, or
+  QEMU itself got SIGBUS.
 - **Cause.** The handler of SIGBUS replaced the whole region with private zeros, and did not tell the session. With the rings in
   another region, requests went on.
 - **Fix.** The handler sets a flag, which is checked after each access. From then on the session starts no request and publishes

@@ -187,6 +187,16 @@ TEST_P(MemoryFaultTest, ReadStaysPendingThroughAStopAndIsRepeatedAfterReconnecti
   EXPECT_EQ(first_byte, 'v');
 }
 
+TEST_P(VhostUserServerTest, SecondDeviceOnQemusConnectionGetsTheSameProtocolFeatures) {
+  guest.connect_to(server);
+  guest.send_request(RequestType::kGetProtocolFeatures, "");
+  const std::string expected = guest.receive_bytes();
+  guest.send_request(RequestType::kSetBackEndChannel, "", {guest.get_kick_descriptor()});
+  guest.send_request(RequestType::kSetOwner, "");
+  guest.send_request(RequestType::kGetProtocolFeatures, "");
+  EXPECT_EQ(guest.receive_bytes(), expected);
+}
+
 TEST_P(VhostUserServerTest, RepeatsExactlyTheIncompleteRequestsAfterReconnecting) {
   submit_request(0, VIRTIO_BLK_T_OUT, 0);
   submit_request(1, VIRTIO_BLK_T_OUT, 8);

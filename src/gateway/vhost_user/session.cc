@@ -82,8 +82,9 @@ Result<Session::Reply> Session::answer_query(RequestType type, ByteReader& reade
     case RequestType::kGetProtocolFeatures:
       // libblkio, which sets the owner first, requires memory slots. With them QEMU would send each
       // region only once, but QEMU 7.2 does not notice a new gateway while its guest is paused.
-      has_memory_slots_ = has_owner_;
-      if (!has_owner_ && !guest_handler_()) {
+      // A device that QEMU adds again finds the owner set, but only QEMU has a back-end channel.
+      has_memory_slots_ = has_owner_ && !back_end_channel_.is_open();
+      if (!has_memory_slots_ && !guest_handler_()) {
         return make_error(ErrorCode::kInUse, "the guest was refused");
       }
       return make_number_reply(kProtocolFeatures | (has_memory_slots_ ? kMemorySlotsFeature : 0));
