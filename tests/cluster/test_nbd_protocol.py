@@ -342,3 +342,14 @@ def test_discard_holds_only_the_chunks_without_a_quorum(start_cluster, is_orphan
     cluster.run_kobalt("volume", "detach", "disk")
     handle = connect_nbd(cluster.attach_volume("disk"))
     assert all(read_range(handle, offset, BLOCK_BYTES) == new for offset in [0, *serving])
+
+
+@pytest.mark.full
+def test_tcp_client_that_pauses_with_unread_replies_keeps_its_connection(start_cluster):
+    cluster = start_cluster(servers=3)
+    cluster.create_volume("disk", 32 * MIB)
+    handle = connect_nbd(cluster.attach_volume("disk", "--tcp", choose_tcp_address(cluster)))
+    cookie = handle.aio_pread(bytearray(32 * MIB), 0)
+    # Longer than the 30 s after which a vanished client's connection is closed.
+    time.sleep(40)
+    assert is_completed(handle, cookie, TIMEOUT_SECONDS)

@@ -5,16 +5,32 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace kobalt {
 namespace {
+
+constexpr Duration kSilenceCheckInterval = std::chrono::seconds(1);
+constexpr std::uint32_t kMaxSilenceMilliseconds = 30'000;
 
 tcp_info read_tcp_info(int socket) {
   tcp_info info{};
   socklen_t size_bytes = sizeof(info);
   ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size_bytes);
   return info;
+}
+
+/// TCP_USER_TIMEOUT would also end a live client whose receive window stays closed. Its kernel
+/// answers each window probe, but the probes can be minutes apart, and one may be in flight.
+bool has_client_vanished(const nbd::Connection& connection) {
+  if (!connection.is_tcp()) {
+    return false;
+  }
+  const tcp_info info =
+      read_tcp_info(static_cast<const SocketStream&>(connection.get_stream()).get_descriptor());
+  return (info.tcpi_retransmits > 0 || info.tcpi_probes > 1) &&
+         info.tcpi_last_ack_recv >= kMaxSilenceMilliseconds;
 }
 
 nbd::OutputProgress read_output_progress(const SocketStream& stream) {
@@ -55,13 +71,16 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
                    auto stream = make_stream(std::move(socket));
                    auto query = make_output_query(*stream, client);
                    server_.accept_connection(std::move(stream), client, std::move(query));
-                 }) {
+                   schedule_silence_check();
+                 }),
+      silence_timer_(loop) {
   state_.clear_clients();
   for (SuspendedConnection& connection : handoff_.take_connections(state_)) {
     auto stream = make_stream(std::move(connection.socket));
     auto query = make_output_query(*stream, connection.session.client());
     server_.resume_connection(std::move(stream), connection.session, std::move(query));
   }
+  schedule_silence_check();
 }
 
 NbdSocketServer::~NbdSocketServer() {
@@ -102,6 +121,16 @@ void NbdSocketServer::suspend_serving() {
   is_suspended_ = true;
   listeners_.close_listeners();
   server_.suspend_connections();
+}
+
+void NbdSocketServer::schedule_silence_check() {
+  if (!silence_timer_.is_pending() &&
+      std::ranges::any_of(server_.get_connections(), &nbd::Connection::is_tcp)) {
+    silence_timer_.start(kSilenceCheckInterval, [this] {
+      server_.remove_connections_if(has_client_vanished);
+      schedule_silence_check();
+    });
+  }
 }
 
 std::unique_ptr<SocketStream> NbdSocketServer::make_stream(FileDescriptor socket) {

@@ -24,6 +24,8 @@ class NbdSocketServer final : public ExportServer {
 
  private:
   std::unique_ptr<SocketStream> make_stream(FileDescriptor socket);
+  /// Closes the connections of vanished clients, periodically while a TCP connection exists.
+  void schedule_silence_check();
 
   LinuxEventLoop& loop_;
   ConnectionHandoff& handoff_;
@@ -31,6 +33,7 @@ class NbdSocketServer final : public ExportServer {
   proto::LocalExport state_;
   nbd::Server server_;
   SocketListeners listeners_;
+  Timer silence_timer_;
   bool is_suspended_ = false;
 };
 

@@ -15,10 +15,10 @@ namespace kobalt {
 namespace {
 
 /// Ends a connection 30 s after its client has vanished, because it blocks the client's successor.
-/// Keepalive probes cover an idle connection, and the user timeout one with unacknowledged data.
+/// Keepalive probes cover an idle connection, and NbdSocketServer one with unacknowledged data.
 void limit_tcp_silence(int socket) {
-  for (const auto& [option, value] : {std::pair(TCP_KEEPIDLE, 10), std::pair(TCP_KEEPINTVL, 5),
-                                      std::pair(TCP_USER_TIMEOUT, 30'000)}) {
+  for (const auto& [option, value] :
+       {std::pair(TCP_KEEPIDLE, 10), std::pair(TCP_KEEPINTVL, 5), std::pair(TCP_KEEPCNT, 4)}) {
     ::setsockopt(socket, IPPROTO_TCP, option, &value, sizeof(value));
   }
 }

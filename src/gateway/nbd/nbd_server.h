@@ -43,6 +43,7 @@ class Server final : private ConnectionOwner {
   /// It sends no error replies, because QEMU would pass them to the guest, whereas it repeats the
   /// requests of a closed connection.
   void close_connections();
+  void remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate);
   /// Stops reading requests, and answers the pending ones only if they succeed.
   void suspend_connections();
 
@@ -59,7 +60,6 @@ class Server final : private ConnectionOwner {
   /// Returns null if a limit is reached.
   Connection* add_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
                              OutputQuery query_output);
-  void remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate);
   void limit_tcp_handshakes();
 
   EventLoop& loop_;
