@@ -2,9 +2,10 @@
 
 import time
 
+import nbd
 import pytest
-from dev_cluster import BLOCK_BYTES, MIB, get_error, run_command, wait_until
-from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, read_range, write_range
+from dev_cluster import BLOCK_BYTES, MIB, TIMEOUT_SECONDS, get_error, run_command, wait_until
+from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, is_completed, read_range, write_range
 
 
 @pytest.fixture
@@ -57,3 +58,22 @@ def test_revocation_fails_for_a_gateway_of_the_role_client(start_cluster):
     cluster = start_cluster(servers=3)
     wait_until(lambda: cluster.query_json("gateway", "list"), "the gateway reports")
     assert "keeps its access" in cluster.run_refused("gateway", "revoke", "gateway-1")
+
+
+def test_read_fails_after_the_forced_detach_of_its_snapshot(cluster):
+    cluster.create_volume("template", MIB)
+    cluster.run_kobalt("snapshot", "create", "template@base")
+    handle = connect_nbd(cluster.attach_volume("template@base"))
+    cluster.run_kobalt("volume", "detach", "template@base", "--force")
+
+    def has_read_failed():
+        try:
+            cookie = handle.aio_pread(bytearray(BLOCK_BYTES), 0)
+            assert is_completed(handle, cookie, TIMEOUT_SECONDS)
+        except nbd.Error:
+            return True
+        return False
+
+    wait_until(has_read_failed, "the servers have ended the grant")
+    handle = connect_nbd(cluster.attach_volume("template@base"))
+    assert read_range(handle, 0, BLOCK_BYTES) == bytes(BLOCK_BYTES)

@@ -42,7 +42,7 @@ struct AttachmentState {
 
   [[nodiscard]] tl::unexpected<Error> make_fenced_error() const {
     if (is_read_only()) {
-      return make_error(ErrorCode::kFenced, "snapshot '{}' was deleted", name);
+      return make_error(ErrorCode::kFenced, "snapshot '{}' was deleted or detached", name);
     }
     return make_error(ErrorCode::kFenced,
                       "generation={} of volume '{}' is fenced: the volume was attached again or "

@@ -33,7 +33,8 @@ AttachedVolume::AttachedVolume(ClientContext& context, const proto::VolumeInfo& 
   attachment_.set_settings_handler(std::bind_front(&AttachedVolume::apply_settings, this));
   apply_settings(volume);
   if (volume.snapshot_id() != 0) {
-    limit_poller_.emplace(context, volume, std::bind_front(&AttachedVolume::apply_limits, this));
+    limit_poller_.emplace(context, volume, std::bind_front(&AttachedVolume::apply_limits, this),
+                          [this] { handle_snapshot_refusal(); });
   }
 }
 
@@ -60,6 +61,14 @@ void AttachedVolume::apply_limits(const proto::VolumeLimits& limits) {
   admission_.set_limits(limits);
   if (flattener_) {
     flattener_->set_limits(limits);
+  }
+}
+
+// Without a grant, servers deny each read, which is retried. The refusal alone does not show that,
+// because the snapshot of a trashed volume is refused too, and stays readable.
+void AttachedVolume::handle_snapshot_refusal() {
+  if (pending_count_ > 0 && std::exchange(is_stalled_since_refusal_, true)) {
+    attachment_.fence_attachment();
   }
 }
 
@@ -116,6 +125,7 @@ bool AttachedVolume::accept_operation(Access access, ByteRange range, std::uint6
 template <typename T>
 void AttachedVolume::complete_operation(Access access, Callback<T>& callback,
                                         std::type_identity_t<Result<T>> result) {
+  is_stalled_since_refusal_ = false;
   pending_write_count_ -= access == Access::kWrite ? 1 : 0;
   if (--pending_count_ == 0 && awaits_operations_) {
     stop_before_detach();

@@ -89,6 +89,7 @@ class AttachedVolume final : public Volume {
 
   void apply_settings(const proto::VolumeInfo& volume);
   void apply_limits(const proto::VolumeLimits& limits);
+  void handle_snapshot_refusal();
   void request_detach(DetachKind kind, Callback<void> callback);
   void stop_before_detach();
   void drain_before_detach();
@@ -111,6 +112,8 @@ class AttachedVolume final : public Volume {
   std::uint64_t pending_count_ = 0;
   /// The writes and discards among the pending operations.
   std::uint64_t pending_write_count_ = 0;
+  /// The monitors refused the snapshot while operations were pending, and none has completed since.
+  bool is_stalled_since_refusal_ = false;
   bool is_detaching_ = false;
   /// Whether the detach continues when the last pending operation completes.
   bool awaits_operations_ = false;

@@ -10,8 +10,11 @@ constexpr Duration kPollInterval = std::chrono::seconds(2);
 }  // namespace
 
 SnapshotLimitPoller::SnapshotLimitPoller(ClientContext& context, const proto::VolumeInfo& snapshot,
-                                         LimitsHandler handler)
-    : context_(context), handler_(std::move(handler)), timer_(context.servers.get_loop()) {
+                                         LimitsHandler handler, Task refusal_handler)
+    : context_(context),
+      handler_(std::move(handler)),
+      refusal_handler_(std::move(refusal_handler)),
+      timer_(context.servers.get_loop()) {
   request_.set_name(snapshot.name());
   request_.set_volume_id(snapshot.volume_id());
   request_.set_snapshot_id(snapshot.snapshot_id());
@@ -31,6 +34,8 @@ void SnapshotLimitPoller::send_request() {
         schedule_request();
         if (reply) {
           handler_(reply->volume().limits());
+        } else if (reply.error().code == ErrorCode::kNotFound) {
+          refusal_handler_();
         }
       }));
 }

@@ -13,8 +13,9 @@ class SnapshotLimitPoller {
  public:
   using LimitsHandler = absl::AnyInvocable<void(const proto::VolumeLimits&)>;
 
+  /// `refusal_handler` runs whenever the monitors answer that this client has no such snapshot.
   SnapshotLimitPoller(ClientContext& context, const proto::VolumeInfo& snapshot,
-                      LimitsHandler handler);
+                      LimitsHandler handler, Task refusal_handler);
 
  private:
   void schedule_request();
@@ -23,6 +24,7 @@ class SnapshotLimitPoller {
   ClientContext& context_;
   proto::AttachVolumeRequest request_;
   LimitsHandler handler_;
+  Task refusal_handler_;
   Timer timer_;
   Lifetime lifetime_;
 };
