@@ -7,3 +7,5 @@
   has retransmitted, or two probes are unanswered.
 - **Test.** `test_tcp_client_that_pauses_with_unread_replies_keeps_its_connection`.
 - **Cost.** Window probes back off to 120 s, so a client that vanishes during such a pause blocks its successor for up to 4 minutes.
+- **Open.** Of 50 clients that vanished within 4 s of such a pause, 49 were closed in about 30 s. For one, no successor was
+  served within 120 s. That did not repeat, and its cause is unknown: the test's packet filter may have blocked the successor.
