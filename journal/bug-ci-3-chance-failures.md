@@ -26,11 +26,11 @@ Heap profiles showed no leak, but memory that stayed at its peak:
 | Each connection loop's receive buffer became resident only with its largest burst. | It is resident from the start. |
 | In the gateway, glibc never returned the memory of the largest backlog of writes. | The gateway uses jemalloc. |
 
-The test is unchanged. These are its figures for growth, in MiB, at a load average of about 70 on 32 cores:
+The test is unchanged. These are its figures for growth, in MiB, at a load average of up to 115 on 32 cores:
 
 | Workload | Servers before | Servers after | Gateway before | Gateway after |
 |---|---|---|---|---|
-| The test's; one run before, two after | 2.5, 2.9 | 0.0 to 1.0 | 2.8 | -0.7, 0.8 |
+| The test's; the worst of three runs before, 14 runs after | 2.5, 2.9 | -0.3 to 1.0 | 2.8 | -1.0 to 1.6 |
 | After the warm-up, a random server is also paused for 250 of every 750 ms; one run before, three after | 1.4, 4.0 | 0.3 to 1.6 | 8.0 | 1.5, 3.1, and 4.2 with the profiler |
 
 What remains in the gateway is the backlog of large writes to a paused server, which the pool frees at a later trim.
