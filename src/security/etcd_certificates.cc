@@ -19,6 +19,8 @@ using Extensions = std::vector<std::pair<int, std::string>>;
 /// Tolerates machines whose clocks are behind.
 constexpr std::chrono::seconds kBackdating = std::chrono::days(30);
 constexpr std::chrono::seconds kValidity = std::chrono::years(20);
+/// etcd refuses a chain that exceeds 64 KiB or needs 100 signature checks.
+constexpr std::size_t kMaxCrossCertificateCount = 90;
 
 struct Subject {
   std::string name;
@@ -101,11 +103,18 @@ std::vector<Subject> make_issuers(const Authority& authority) {
   return issuers;
 }
 
-/// Returns the certificates that lead from the newest authority to each earlier one.
+/// Returns the certificates that lead from the newest authority to its latest predecessors.
 std::string build_chain(const Authority& authority) {
   const std::vector<Subject> issuers = make_issuers(authority);
-  return (issuers.size() > 1 ? sign_authority(issuers.back(), issuers.front()) : "") +
-         authority.etcd_chain;
+  const std::string chain =
+      (issuers.size() > 1 ? sign_authority(issuers.back(), issuers.front()) : "") +
+      authority.etcd_chain;
+  std::size_t end_offset = 0;
+  for (std::size_t count = 0; count < kMaxCrossCertificateCount && end_offset < chain.size();
+       ++count) {
+    end_offset = chain.find("-----BEGIN", end_offset + 1);
+  }
+  return chain.substr(0, end_offset);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ Result<EtcdCertificates> issue_etcd_certificates(const Authority& authority,
                                                  const std::vector<std::string>& endpoints);
 
 /// Called before the oldest of two key versions is dropped. It keeps that version's signature of
-/// the newest authority for all later certificates, because a running etcd trusts only the
+/// the newest authority for the next 90 rotations, because a running etcd trusts only the
 /// authorities that it read when it started.
 void extend_etcd_chain(Authority& authority);
 
