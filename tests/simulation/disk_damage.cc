@@ -24,8 +24,10 @@ Result<LogPosition> read_log_position(const SimulatedDisk& disk, const Parameter
 bool is_index_page(ByteSpan block) {
   storage::IndexEntry entry;
   std::memcpy(&entry, block.data(), sizeof(entry));
-  return entry.sequence != 0 && entry.generation != 0 && entry.range.block_count > 0 &&
-         entry.range.get_end_block() <= kBlocksPerChunk &&
+  // The random bytes of an owner record can pass the other tests.
+  constexpr std::uint64_t kAddressLimit = std::uint64_t{1} << 32;
+  return entry.address < kAddressLimit && entry.sequence != 0 && entry.generation != 0 &&
+         entry.range.block_count > 0 && entry.range.get_end_block() <= kBlocksPerChunk &&
          entry.kind >= storage::EntryKind::kZero && entry.kind <= storage::EntryKind::kUnknown;
 }
 

@@ -148,8 +148,13 @@ class AccessChecker {
     });
     CheckedClient client{HypervisorFleet::start_client(node, new_address_)};
     if (reopened != clients_.end() && random_.generate_bool(0.5)) {
-      reopened->may_reopen = false;
       client.id = reopened->id;
+      reopened->may_reopen = false;
+      // The process has one entry for each address that it has opened.
+      for (CheckedClient& other : clients_) {
+        other.may_reopen &= other.node != &node || !client.id.has_process() ||
+                            other.id.SerializeAsString() != client.id.SerializeAsString();
+      }
     }
     require_condition(fleet_.try_write(client), "a client can use the address of an attach");
     clients_.push_back(client);
