@@ -195,6 +195,16 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
       read_request();
       return;
     }
+    if (!error && tls_stream_) {
+      // Without a close_notify alert, a client that reads to the end reports a truncation.
+      tls_stream_->async_shutdown(
+          [self = shared_from_this()](const error_code& /*error*/) { self->close_output(); });
+      return;
+    }
+    close_output();
+  }
+
+  void close_output() {
     error_code shutdown_error;
     std::ignore = socket_.shutdown(tcp::socket::shutdown_send, shutdown_error);
     discard_input(shutdown_error);

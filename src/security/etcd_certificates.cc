@@ -1,8 +1,10 @@
 #include "security/etcd_certificates.h"
 
 #include <openssl/pem.h>
+#include <openssl/sha.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <chrono>
 #include <utility>
 
@@ -40,6 +42,31 @@ void set_common_name(X509_NAME* name, const std::string& text) {
                                           -1, 0) == 1);
 }
 
+/// Returns the SHA-1 digest of the public key, as in RFC 5280. The caller owns the result.
+ASN1_OCTET_STRING* make_key_identifier(const Subject& subject) {
+  constexpr std::size_t kPublicKeyBytes = 32;
+  std::array<unsigned char, kPublicKeyBytes> public_key{};
+  std::size_t size_bytes = public_key.size();
+  KOBALT_CHECK(EVP_PKEY_get_raw_public_key(subject.key.get(), public_key.data(), &size_bytes) == 1);
+  std::array<unsigned char, SHA_DIGEST_LENGTH> digest{};
+  SHA1(public_key.data(), size_bytes, digest.data());
+  ASN1_OCTET_STRING* identifier = ASN1_OCTET_STRING_new();
+  KOBALT_CHECK(ASN1_OCTET_STRING_set(identifier, digest.data(), digest.size()) == 1);
+  return identifier;
+}
+
+/// Strict verification, the default since Python 3.13, requires both identifiers.
+void add_key_identifiers(X509* certificate, const Subject& subject, const Subject& issuer) {
+  const OpenSslPointer<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> subject_id(
+      make_key_identifier(subject));
+  const OpenSslPointer<AUTHORITY_KEYID, AUTHORITY_KEYID_free> issuer_id(AUTHORITY_KEYID_new());
+  issuer_id->keyid = make_key_identifier(issuer);
+  KOBALT_CHECK(X509_add1_ext_i2d(certificate, NID_subject_key_identifier, subject_id.get(), 0,
+                                 X509V3_ADD_DEFAULT) == 1);
+  KOBALT_CHECK(X509_add1_ext_i2d(certificate, NID_authority_key_identifier, issuer_id.get(), 0,
+                                 X509V3_ADD_DEFAULT) == 1);
+}
+
 template <typename Function>
 std::string write_to_string(Function write) {
   const OpenSslPointer<BIO, BIO_free> output(BIO_new(BIO_s_mem()));
@@ -62,6 +89,7 @@ Result<std::string> sign_certificate(const Subject& subject, const Subject& issu
   set_common_name(X509_get_subject_name(fields), subject.name);
   set_common_name(X509_get_issuer_name(fields), issuer.name);
   X509_set_pubkey(fields, subject.key.get());
+  add_key_identifiers(fields, subject, issuer);
   for (const auto& [type, value] : extensions) {
     const OpenSslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
         X509V3_EXT_conf_nid(nullptr, nullptr, type, value.c_str()));

@@ -46,12 +46,14 @@ class ApiClient:
         self.url = self.settings["url"]
         self.headers = {"Authorization": f"Bearer {self.settings['token']}"}
         self.successful_operation_ids = set()
+        self.verify_flags = ssl.VERIFY_DEFAULT
 
     def open_connection(self):
         address = urllib.parse.urlsplit(self.url).netloc
         if not self.settings["ca_file"]:
             return http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS)
         context = ssl.create_default_context(cafile=self.settings["ca_file"])
+        context.verify_flags |= self.verify_flags
         return http.client.HTTPSConnection(address, timeout=TIMEOUT_SECONDS, context=context)
 
     def start_request(self, method, path, body=None, headers=None):

@@ -4,12 +4,13 @@ import contextlib
 import json
 import os
 import resource
+import socket
 import ssl
 from pathlib import Path
 
 import jsonschema
 from api_client import DESCRIPTION, DESCRIPTION_TEXT, ApiClient
-from dev_cluster import MIB, wait_until
+from dev_cluster import MIB, TIMEOUT_SECONDS, wait_until
 from verified_load import NEW_BLOCK, connect_nbd, read_range, write_range
 
 OPENAPI_SCHEMA_PATH = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
@@ -96,6 +97,7 @@ def test_every_monitor_answers_over_tls_and_enforces_tokens(start_cluster):
     cluster = start_cluster(servers=3, monitors=3, tls=True, restricted_gateways=True)
     address = cluster.create_and_attach_volume(MIB)
     api, reader = ApiClient(cluster), ApiClient(cluster, "reader", "--read-only")
+    api.verify_flags = ssl.VERIFY_X509_STRICT
     urls = api.settings["urls"]
     assert [url.partition(":")[0] for url in urls] == ["https"] * 3
     for url in urls:
@@ -121,6 +123,18 @@ def test_every_monitor_answers_over_tls_and_enforces_tokens(start_cluster):
     assert ssl.get_server_certificate((host, port)) != certificate
     assert api.list_names("/v1/volumes") == ["disk"]
     write_range(connect_nbd(address), 0, NEW_BLOCK)
+
+
+def test_last_response_of_a_connection_ends_with_close_notify(start_cluster):
+    api = ApiClient(start_cluster(servers=3, tls=True))
+    host, port = api.url.removeprefix("https://").split(":")
+    context = ssl.create_default_context(cafile=api.settings["ca_file"])
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    plain = socket.create_connection((host, port), TIMEOUT_SECONDS)
+    with context.wrap_socket(plain, server_hostname=host, suppress_ragged_eofs=False) as connection:
+        connection.sendall(b"GET /v1/status HTTP/1.1\r\nConnection: close\r\n\r\n")
+        while connection.recv(MIB):
+            pass
 
 
 def test_lists_are_paged_and_invalid_requests_name_their_cause(start_cluster):
