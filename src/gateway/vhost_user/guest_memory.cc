@@ -34,6 +34,13 @@ Result<void> GuestMemory::add_region(const RegionDescription& description,
   return SharedMapping::map_file(file, {description.size_bytes, description.file_offset_bytes},
                                  fault_flag_)
       .map([&](SharedMapping mapping) {
+        // Each device reset sends the same table. A region at the same addresses is unreachable.
+        unmap_regions([&](const Region& region) {
+          return region.is_removed &&
+                 region.description.guest_address == description.guest_address &&
+                 region.description.front_end_address == description.front_end_address &&
+                 region.description.size_bytes <= description.size_bytes;
+        });
         regions_.insert(regions_.begin(), {description, std::move(mapping)});
         ++revision_;
       });
@@ -53,15 +60,19 @@ void GuestMemory::remove_all_regions() {
 }
 
 void GuestMemory::unmap_removed_regions() {
+  unmap_regions([](const Region& region) { return region.is_removed; });
+}
+
+void GuestMemory::unmap_regions(absl::FunctionRef<bool(const Region&)> predicate) {
   std::vector<Region> previous = regions_;
-  if (std::erase_if(regions_, [](const Region& region) { return region.is_removed; }) > 0) {
+  if (std::erase_if(regions_, predicate) > 0) {
     ++revision_;
     // Unmapping the pages of a large guest would stall the loop's other volumes.
     loop_.run_in_background([regions = std::move(previous)] {}, [] {});
   }
 }
 
-std::span<std::byte> GuestMemory::find_bytes(std::uint64_t RegionDescription::* base,
+std::span<std::byte> GuestMemory::find_bytes(std::uint64_t RegionDescription::*base,
                                              std::uint64_t address) const {
   for (const Region& region : regions_) {
     if (const std::uint64_t offset_bytes = address - region.description.*base;

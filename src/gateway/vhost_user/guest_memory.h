@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -61,13 +63,14 @@ class GuestMemory {
   };
 
   /// Returns the bytes from `address` to the end of its region, or none.
-  [[nodiscard]] std::span<std::byte> find_bytes(std::uint64_t RegionDescription::* base,
+  [[nodiscard]] std::span<std::byte> find_bytes(std::uint64_t RegionDescription::*base,
                                                 std::uint64_t address) const;
   /// Calls `visitor(mapped bytes)` for each contiguous part.
   template <typename Visitor>
   bool visit_parts(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,
                    std::size_t size_bytes, Visitor visitor) const;
   void unmap_removed_regions();
+  void unmap_regions(absl::FunctionRef<bool(const Region&)> predicate);
 
   EventLoop& loop_;
   /// The latest first.
