@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/shell_word.h"
+#include "protocol/messages/machine_methods.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -24,8 +25,19 @@ VolumeAccess::VolumeAccess(Session& session)
           fmt::format("kobalt command {} on {}", ::getpid(), session.get_config().gateway_name)),
       client_(session.get_rpc_context(), {session.get_config().monitor_addresses, holder_name_}),
       progress_(session.get_front_end()),
-      cancellation_(session.get_front_end().watch_cancellation(
-          session.get_loop(), [this] { handle_cancellation(); })) {}
+      cancellation_(session.get_front_end().watch_cancellation(session.get_loop(),
+                                                               [this] { handle_cancellation(); })),
+      agent_timer_(session.get_loop()) {
+  // A daemon on this machine updates the credential of each other role.
+  if (const PeerRole role = session.get_runtime().get_credential().role;
+      role == PeerRole::kAdmin || role == PeerRole::kClient) {
+    agent_timer_.start(kMachineReportInterval, [this] { start_agent(); });
+  }
+}
+
+void VolumeAccess::start_agent() {
+  agent_.emplace(session_.get_runtime(), fmt::format("{}{}", kCommandNamePrefix, ::getpid()));
+}
 
 void VolumeAccess::handle_cancellation() {
   is_interrupted_ = true;

@@ -3,11 +3,13 @@
 #include <absl/functional/function_ref.h>
 
 #include <list>
+#include <optional>
 #include <string>
 
 #include "admin/interruptible_volume.h"
 #include "admin/session.h"
 #include "client/client.h"
+#include "security/machine_agent.h"
 #include "transfer/transfer.h"
 
 namespace kobalt {
@@ -46,6 +48,8 @@ class VolumeAccess {
   Result<void> report_progress(std::string_view text);
 
  private:
+  /// Includes the command in key rotations.
+  void start_agent();
   void handle_cancellation();
   /// Detaches and destroys the last of `volumes_`.
   Result<void> detach_last_volume(VolumeId volume_id);
@@ -60,6 +64,8 @@ class VolumeAccess {
   ProgressScope progress_;
   bool is_interrupted_ = false;
   Result<FrontEnd::Subscription> cancellation_;
+  std::optional<MachineAgent> agent_;
+  Timer agent_timer_;
 };
 
 }  // namespace kobalt

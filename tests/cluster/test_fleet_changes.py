@@ -3,9 +3,10 @@
 import contextlib
 import json
 import signal
+import subprocess
 
 import pytest
-from dev_cluster import MIB, TIMEOUT_SECONDS, get_error, wait_until
+from dev_cluster import BIN_DIRECTORY, MIB, TIMEOUT_SECONDS, get_error, wait_until
 from test_deployment import Deployment
 from verified_load import VerifiedLoad
 
@@ -99,6 +100,26 @@ def test_keys_rotate_twice_under_load_without_a_restart(fleet):
     fleet.start_process(process.args, fleet.directory / "restarted-etcd.log")
     fleet.run_admin("volume", "create", "other", "--size", MIB)
     fleet.load.finish_and_verify()
+
+
+def test_import_on_another_machine_outlasts_a_rotation(fleet):
+    def is_command_listed():
+        return "kobalt command" in fleet.run_admin("credential", "list").stdout
+
+    fleet.load.finish_and_verify()
+    fleet.join_machine("operator", "admin")
+    command = [BIN_DIRECTORY / "kobalt", "--config", fleet.directory / "operator/kobalt.toml"]
+    command += ["volume", "import", "-", "imported", "--size=2M"]
+    process = subprocess.Popen(command, stdin=subprocess.PIPE)
+    fleet.stack.callback(process.kill)
+    process.stdin.write(b"a" * MIB)
+    process.stdin.flush()
+    wait_until(is_command_listed, "the import reports its key versions")
+    for step in ("rotate", "distribute", "retire"):
+        fleet.run_admin("credential", step)
+    process.communicate(b"b" * MIB, timeout=TIMEOUT_SECONDS)
+    assert process.returncode == 0
+    wait_until(lambda: not is_command_listed(), "the import leaves the list")
 
 
 def test_excluded_credential_gets_no_key_and_is_locked_out_only_by_force(fleet):

@@ -72,7 +72,7 @@ void GuestMemory::unmap_regions(absl::FunctionRef<bool(const Region&)> predicate
   }
 }
 
-std::span<std::byte> GuestMemory::find_bytes(std::uint64_t RegionDescription::*base,
+std::span<std::byte> GuestMemory::find_bytes(std::uint64_t RegionDescription::* base,
                                              std::uint64_t address) const {
   for (const Region& region : regions_) {
     if (const std::uint64_t offset_bytes = address - region.description.*base;

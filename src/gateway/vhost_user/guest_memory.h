@@ -63,7 +63,7 @@ class GuestMemory {
   };
 
   /// Returns the bytes from `address` to the end of its region, or none.
-  [[nodiscard]] std::span<std::byte> find_bytes(std::uint64_t RegionDescription::*base,
+  [[nodiscard]] std::span<std::byte> find_bytes(std::uint64_t RegionDescription::* base,
                                                 std::uint64_t address) const;
   /// Calls `visitor(mapped bytes)` for each contiguous part.
   template <typename Visitor>

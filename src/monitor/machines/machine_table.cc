@@ -8,6 +8,7 @@
 
 #include "base/map_lookup.h"
 #include "protocol/gateway_id.h"
+#include "protocol/messages/machine_methods.h"
 
 namespace kobalt {
 namespace {
@@ -77,8 +78,11 @@ proto::MachineList MachineTable::list_machines(std::span<const Caller> callers,
   proto::MachineList list;
   list.set_is_complete(now - start_time_ > kSilenceTimeout);
   for (const auto& [key, entry] : entries_) {
-    proto::MachineInfo& info = *list.add_machines() = entry.info;
-    info.set_is_up(now - entry.report_time <= kSilenceTimeout);
+    const bool is_up = now - entry.report_time <= kSilenceTimeout;
+    if (is_up || !entry.info.report().name().starts_with(kCommandNamePrefix)) {
+      proto::MachineInfo& info = *list.add_machines() = entry.info;
+      info.set_is_up(is_up);
+    }
   }
   std::set<std::pair<std::uint64_t, std::uint32_t>> listed_credentials;
   for (const Caller& caller : callers) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <string_view>
 
 #include "base/monitor_set.h"
 #include "protocol/messages/common.pb.h"
@@ -12,6 +13,8 @@ namespace kobalt {
 // Served by the leading monitor, from its memory.
 
 inline constexpr Duration kMachineReportInterval = std::chrono::seconds(3);
+/// Starts the name in a command's report. A command that falls silent has ended, and is forgotten.
+inline constexpr std::string_view kCommandNamePrefix = "kobalt command ";
 
 inline constexpr Method<proto::MachineReport, proto::MachineInstructions> kReportMachine{114};
 inline constexpr Method<proto::Empty, proto::MachineList> kListMachines{115};
