@@ -22,8 +22,8 @@ Callback<T> ReplayQueue::make_completion(OperationIterator operation) {
     if (!result && result.error().code == ErrorCode::kFenced && fence_handler_()) {
       return;
     }
-    if (std::exchange(operation->needs_repetition, false) && result) {
-      operation->is_repeated = true;
+    if (result && !operation->skipped_pieces.empty()) {
+      operation->repeated_pieces = std::exchange(operation->skipped_pieces, {});
       operation->is_stalled = false;
       waiting_.splice(waiting_.begin(), running_, operation);
       progress_handler_();
@@ -77,7 +77,7 @@ bool ReplayQueue::start_waiting_operations(Volume& volume, bool may_write) {
 void ReplayQueue::interrupt_operations() {
   for (Operation& operation : running_) {
     ++operation.interruption_count;
-    operation.needs_repetition = false;
+    operation.skipped_pieces.clear();
     operation.is_stalled = false;
   }
   waiting_.splice(waiting_.begin(), running_);
@@ -135,17 +135,24 @@ bool ReplayQueue::Operation::blocks_write(const Operation& write) const {
   if (write.kind == Kind::kDiscard || write.is_interrupted()) {
     return false;
   }
-  return is_repeated || is_interrupted() ||
-         std::ranges::any_of(running_pieces, [&](ByteRange piece) {
+  if (is_repeated()) {
+    return std::ranges::any_of(repeated_pieces, [&](ByteRange piece) {
+      return has_overlap(piece, write.get_range()) && !written_offsets.contains(piece.offset_bytes);
+    });
+  }
+  return is_interrupted() || std::ranges::any_of(running_pieces, [&](ByteRange piece) {
            return has_overlap(piece, write.get_range());
          });
 }
 
 bool ReplayQueue::overlaps_earlier_write(const Operation& operation,
                                          OperationList::const_iterator end) const {
+  if (operation.is_repeated()) {
+    return std::ranges::all_of(operation.repeated_pieces,
+                               [this](ByteRange piece) { return overlaps_started_write(piece); });
+  }
   // Later writes pass a discard that has not started, so it must not wait for them in turn.
-  const bool is_new_discard =
-      operation.kind == Kind::kDiscard && !operation.is_repeated && !operation.is_interrupted();
+  const bool is_new_discard = operation.kind == Kind::kDiscard && !operation.is_interrupted();
   const auto blocks = [&](const Operation& other) {
     return other.blocks_write(operation) &&
            (!is_new_discard || other.sequence < operation.sequence);
@@ -169,11 +176,14 @@ bool ReplayQueue::overlaps_started_write(ByteRange range) const {
 DiscardObserver ReplayQueue::make_discard_observer(OperationIterator operation) {
   using Action = DiscardObserver::Action;
   const auto begin_piece = [this, operation](ByteRange piece) {
-    if (operation->written_offsets.contains(piece.offset_bytes)) {
+    if (operation->written_offsets.contains(piece.offset_bytes) ||
+        (operation->is_repeated() &&
+         std::ranges::none_of(operation->repeated_pieces,
+                              [&](ByteRange other) { return has_overlap(other, piece); }))) {
       return Action::kSkip;
     }
     if (overlaps_started_write(piece)) {
-      operation->needs_repetition = true;
+      operation->skipped_pieces.push_back(piece);
       return Action::kSkip;
     }
     const DiscardObserver& observer = operation->discard_observer;

@@ -19,7 +19,8 @@ namespace kobalt {
 ///
 /// A discard can cover many chunks, of which some may lack a quorum. On its first run it therefore
 /// holds only the writes that overlap a piece that it is writing. It skips a piece that a started
-/// write overlaps, and then runs again for the pieces that it has not written.
+/// write overlaps, and then runs again for only those pieces. Meanwhile it holds
+/// the new writes that overlap them, so that it cannot starve.
 class ReplayQueue {
  public:
   enum class Kind : std::uint8_t { kRead, kWrite, kDiscard, kAllocation, kDrain };
@@ -41,14 +42,16 @@ class ReplayQueue {
     /// The pieces of a discard that are being written, and the offsets of those that have been.
     std::vector<ByteRange> running_pieces;
     absl::btree_set<std::uint64_t> written_offsets;
-    /// The present run of a discard has skipped a piece that it must still write.
-    bool needs_repetition = false;
-    bool is_repeated = false;
+    /// The pieces that the present run of a discard has skipped, and must still write.
+    std::vector<ByteRange> skipped_pieces;
+    /// Those of its last completed run.
+    std::vector<ByteRange> repeated_pieces;
     /// Orders the operations by their submission.
     std::uint64_t sequence = 0;
 
     [[nodiscard]] ByteRange get_range() const { return {offset_bytes, size_bytes}; }
     [[nodiscard]] bool is_interrupted() const { return interruption_count > 0; }
+    [[nodiscard]] bool is_repeated() const { return !repeated_pieces.empty(); }
     /// Whether `write` must wait for this operation, which is earlier.
     [[nodiscard]] bool blocks_write(const Operation& write) const;
     [[nodiscard]] bool is_write() const { return kind == Kind::kWrite || kind == Kind::kDiscard; }
