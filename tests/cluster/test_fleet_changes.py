@@ -47,10 +47,14 @@ class Fleet(Deployment):
     def list_monitor_processes(self):
         return [processes["kobalt-monitor"] for processes in self.monitors.values()]
 
-    def restart_monitors(self):
-        for number, process in enumerate(self.list_monitor_processes(), 1):
+    def stop_monitors(self):
+        for process in self.list_monitor_processes():
             process.terminate()
             process.wait(TIMEOUT_SECONDS)
+
+    def restart_monitors(self):
+        self.stop_monitors()
+        for number, process in enumerate(self.list_monitor_processes(), 1):
             self.start_process(process.args, self.directory / f"monitor-{number}/restarted.log")
 
     def add_monitor(self, number):
@@ -156,8 +160,9 @@ def test_interrupted_retirement_is_repeated(fleet):
     leaked_id = fleet.read_credential("hypervisor")["id"]
     fleet.run_admin("credential", "rotate")
     fleet.run_admin("credential", "distribute", "--exclude", leaked_id)
-    with pause_processes(fleet.list_monitor_processes()):
-        assert "others accept it" in fleet.run_refused("credential", "retire", "--force")
+    fleet.stop_monitors()
+    assert "others accept it" in fleet.run_refused("credential", "retire", "--force")
+    fleet.restart_monitors()
     fleet.run_admin("credential", "retire")
     assert "replace the older credential" in fleet.run_refused("status", machine="hypervisor")
     fleet.run_admin("credential", "rotate")

@@ -2,19 +2,33 @@
 
 import subprocess
 
+import pytest
 from dev_cluster import BIN_DIRECTORY
 from known_bug import check_symptom_absent, mark_known_bug
 
 
-# Which seeds fail changes with any change of the messages.
-@mark_known_bug("PROMISE-39", is_strict=False)
-def test_overload_repeats_at_most_five_percent_of_the_work():
-    arguments = ["--scenario", "recover_from_overload", "--seeds", "200", "--jobs", "4"]
+def make_case(bug_id, *values):
+    # Which seeds fail changes with any change of the messages.
+    return pytest.param(*values, marks=mark_known_bug(bug_id, is_strict=False), id=values[0])
+
+
+@pytest.mark.parametrize(
+    ("scenario", "first_seed", "seed_count", "symptom"),
+    [
+        make_case("STATUS-28", "replace_leader_quietly", 7000046, 1, "falsifies no server's state"),
+        make_case("PROMISE-39", "recover_from_overload", 1, 200, "of the work is repeated"),
+        make_case("PROMISE-40", "share_link_with_bulk_guest", 7000074, 1, "link_percent"),
+        make_case("PROMISE-40", "share_server_links_with_bulk_guests", 7000009, 1, "link_percent"),
+        make_case("PROMISE-40", "return_to_epoch_of_servers", 7000062, 1, "above the limit"),
+    ],
+)
+def test_scenario_keeps_its_limit(scenario, first_seed, seed_count, symptom):
+    arguments = [f"--scenario={scenario}", f"--seed={first_seed}", f"--seeds={seed_count}"]
     result = subprocess.run(
-        [BIN_DIRECTORY / "kobalt-simulator", *arguments],
+        [BIN_DIRECTORY / "kobalt-simulator", *arguments, "--jobs=4"],
         capture_output=True,
         text=True,
         check=False,
     )
-    check_symptom_absent("of the work is repeated" not in result.stderr, result.stderr)
+    check_symptom_absent(symptom not in result.stderr, result.stderr)
     assert result.returncode == 0, result.stderr
