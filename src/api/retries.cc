@@ -131,7 +131,7 @@ Result<proto::VolumeInfo> fetch_target_ids(Session& session, const std::string& 
       });
 }
 
-/// See pin_targets. `fetch_ids` returns the ids of the targets as text.
+/// See check_same_targets. `fetch_ids` returns the ids of the targets as text.
 Result<void> pin_ids(const ApiCall& call, absl::FunctionRef<Result<std::string>()> fetch_ids) {
   if (call.request.idempotency_key.empty()) {
     return {};
@@ -152,10 +152,9 @@ Result<void> pin_ids(const ApiCall& call, absl::FunctionRef<Result<std::string>(
       if (is_same) {
         return {};
       }
-      return tolerate_repetition(
-          call, make_error(ErrorCode::kNotFound,
-                           "the name of this request's volume or snapshot has been reused since "
-                           "the first request with this Idempotency-Key"));
+      return make_error(ErrorCode::kNotFound,
+                        "the name of this request's volume or snapshot has been reused since "
+                        "the first request with this Idempotency-Key");
     });
   });
 }
@@ -297,7 +296,7 @@ Result<void> tolerate_repetition(const ApiCall& call, const Result<void>& result
   });
 }
 
-Result<void> pin_targets(const ApiCall& call, const std::vector<std::string>& names) {
+Result<void> check_same_targets(const ApiCall& call, const std::vector<std::string>& names) {
   return pin_ids(call, [&]() -> Result<std::string> {
     std::string ids;
     for (const std::string& name : names) {
@@ -311,9 +310,15 @@ Result<void> pin_targets(const ApiCall& call, const std::vector<std::string>& na
   });
 }
 
+Result<void> pin_targets(const ApiCall& call, const std::vector<std::string>& names) {
+  return tolerate_repetition(call, check_same_targets(call, names));
+}
+
 Result<void> pin_trashed_volume(const ApiCall& call, const VolumeReference& trashed) {
-  return pin_ids(
-      call, [&] { return fetch_trashed_volume(call.session, trashed).map(format_target_stage); });
+  const auto fetch_ids = [&] {
+    return fetch_trashed_volume(call.session, trashed).map(format_target_stage);
+  };
+  return tolerate_repetition(call, pin_ids(call, fetch_ids));
 }
 
 Result<HttpResponse> track_outcome(const ApiCall& call,

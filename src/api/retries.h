@@ -35,8 +35,11 @@ Result<void> run_unless_completed(const ApiCall& call, absl::FunctionRef<Result<
 Result<void> tolerate_repetition(const ApiCall& call, const Result<void>& result);
 
 /// Precedes a change of the volumes or snapshots `names`. The first copy of the call records their
-/// ids. A later copy that finds other ids fails with kNotFound, unless the leader has the request
-/// token and so ignores the change.
+/// ids. A later copy that finds other ids fails with kNotFound.
+Result<void> check_same_targets(const ApiCall& call, const std::vector<std::string>& names);
+
+/// Like check_same_targets, but succeeds if the leader has the request token, and so ignores the
+/// change.
 Result<void> pin_targets(const ApiCall& call, const std::vector<std::string>& names);
 
 /// Like pin_targets, for the volume that fetch_trashed_volume selects.

@@ -150,9 +150,13 @@ Result<HttpResponse> handle_rename(const ApiCall& call) {
 
 Result<HttpResponse> handle_flatten(const ApiCall& call) {
   const std::string name = call.get_string("name");
-  return pin_targets(call, {name})
-      .and_then([&] { return flatten_volume(call.session, name); })
-      .map(respond_with_name(name));
+  // flatten_volume restarts a failed flatten with a new request token, which the leader executes.
+  const auto flatten_clone = [&] {
+    return check_same_targets(call, {name}).and_then([&] {
+      return flatten_volume(call.session, name);
+    });
+  };
+  return run_unless_completed(call, flatten_clone).map(respond_with_name(name));
 }
 
 bool may_have_taken_effect(CallProgress progress) {

@@ -419,6 +419,29 @@ def test_repeated_flatten_succeeds_once_there_is_space(start_cluster, tmp_path):
     wait_until(lambda: send_flatten() == 200, "the flatten succeeds")
 
 
+@pytest.mark.parametrize("has_succeeded", [False, True])
+def test_repeated_flatten_spares_a_later_clone(start_cluster, tmp_path, has_succeeded):
+    path = "/v1/volumes/clone/flatten"
+    cluster = start_cluster(servers=3, disks=1, disk_size="128M", partitions=16)
+    api = ApiClient(cluster)
+    image_path = tmp_path / "image.raw"
+    image_path.write_bytes(b"x" * 40 * MIB)
+    cluster.create_volume("empty", MIB)
+    for name in ("origin", "filler"):
+        cluster.run_kobalt("volume", "import", image_path, name)
+    for name in ("origin@base", "empty@base"):
+        cluster.run_kobalt("snapshot", "create", name)
+    cluster.run_kobalt("volume", "clone", "empty@base" if has_succeeded else "origin@base", "clone")
+    assert send_with_key(api, f"POST {path}") == (200 if has_succeeded else 507)
+    cluster.run_kobalt("volume", "delete", "clone")
+    cluster.run_kobalt("volume", "clone", "origin@base", "clone")
+    assert api.send_request("POST", path).status == 507
+    cluster.run_kobalt("volume", "delete", "filler")
+
+    assert send_with_key(api, f"POST {path}") == (200 if has_succeeded else 404)
+    assert cluster.query_json("snapshot", "list", "origin")[0]["clone_count"] == 1
+
+
 def test_repeated_detach_outlasts_an_upgrade_of_the_gateway(cluster, api, previous):  # noqa: F811
     def send_detach():
         return send_with_key(api, "POST /v1/volumes/disk/detach", gateway="gateway-1")
