@@ -241,7 +241,23 @@ Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
 }
 
 Result<HttpResponse> handle_attach(const ApiCall& call) {
-  return track_progress(call, [&](CallProgress progress) { return run_attach(call, progress); });
+  Result<HttpResponse> response =
+      track_progress(call, [&](CallProgress progress) { return run_attach(call, progress); });
+  if (get_error_code(response) != ErrorCode::kInUse) {
+    return response;
+  }
+  // A gateway that restarts receives the command again, and finds the volume attached.
+  return track_progress(call, [&](CallProgress progress) {
+    if (progress != CallProgress::kReattached) {
+      return response;
+    }
+    return call.session.fetch_volume(call.get_string("name")).and_then([&](const auto& volume) {
+      const auto entry = volume.attach_tokens().find(call.get_string("gateway"));
+      const bool is_own = entry != volume.attach_tokens().end() &&
+                          (entry->second == 0 || entry->second == derive_attach_token(call));
+      return is_own ? run_attach(call, progress) : response;
+    });
+  });
 }
 
 Result<std::string> select_detached_gateway(const ApiCall& call) {

@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import os
+import signal
 import socket
 import time
 from pathlib import Path
@@ -453,3 +455,22 @@ def test_repeated_detach_outlasts_an_upgrade_of_the_gateway(cluster, api, previo
     write_range(wait_for_export(uri), 0, NEW_BLOCK)
     wait_until(lambda: send_detach() != 503, "the gateway answers")
     assert cluster.query_json("volume", "info", "disk")["holder"] is None
+
+
+def test_attach_outlasts_a_crash_of_its_gateway(cluster, api):
+    duration_seconds = None
+    for index in range(25):
+        name = f"disk-{index}"
+        cluster.create_volume(name, MIB)
+        headers = {"Idempotency-Key": name}
+        attach = ("POST", f"/v1/volumes/{name}/attach", {"gateway": "gateway-1"}, headers)
+        pid = cluster.list_processes()["gateway-1"]["pid"]
+        with contextlib.closing(api.start_request(*attach)) as connection:
+            start_time = time.monotonic()
+            if duration_seconds:
+                time.sleep(duration_seconds * index / 20)
+                os.kill(pid, signal.SIGSTOP)
+                cluster.kill_processes("gateway-1")
+                cluster.start_processes("gateway-1")
+            assert connection.getresponse().status in (200, 503)
+            duration_seconds = duration_seconds or time.monotonic() - start_time

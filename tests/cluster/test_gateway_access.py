@@ -77,3 +77,14 @@ def test_read_fails_after_the_forced_detach_of_its_snapshot(cluster):
     wait_until(has_read_failed, "the servers have ended the grant")
     handle = connect_nbd(cluster.attach_volume("template@base"))
     assert read_range(handle, 0, BLOCK_BYTES) == bytes(BLOCK_BYTES)
+
+
+def test_rate_limit_fails_no_read_of_a_trashed_volumes_snapshot(start_cluster):
+    cluster = start_cluster(servers=3)
+    cluster.create_volume("template", 8 * MIB)
+    cluster.run_kobalt("snapshot", "create", "template@base")
+    cluster.run_kobalt("volume", "limit", "template", "--bandwidth", "1M")
+    handle = connect_nbd(cluster.attach_volume("template@base"))
+    cluster.run_kobalt("volume", "trash", "template")
+    for _ in range(2):
+        assert handle.pread(8 * MIB, 0) == bytes(8 * MIB)

@@ -8,6 +8,8 @@ void AdmissionQueue::set_limits(const proto::VolumeLimits& limits) {
 }
 
 void AdmissionQueue::finish_work(const Ticket& ticket) {
+  --running_count_;
+  is_stall_suspected_ = false;
   const bool was_full = depth_limit_.is_full();
   depth_limit_.remove_depth(ticket.work.depth, ticket.interval);
   if (was_full && !depth_limit_.is_full()) {

@@ -63,6 +63,11 @@ class AdmissionQueue {
     });
   }
 
+  /// Returns whether admitted work was running at an earlier call, and none has finished since.
+  [[nodiscard]] bool detect_stall() {
+    return running_count_ > 0 && std::exchange(is_stall_suspected_, true);
+  }
+
   /// Returns `time`, or the end of a later delay by the rate limit.
   [[nodiscard]] TimePoint exclude_limit_delay(TimePoint time) const {
     return std::max(time, std::min(limit_delay_end_time_, loop_.get_time()));
@@ -79,6 +84,7 @@ class AdmissionQueue {
     return std::max(rate_limit_.get_admission_time(), depth_limit_.get_admission_time(now));
   }
   Ticket admit_work(Work work, TimePoint start_time, TimePoint now) {
+    ++running_count_;
     rate_limit_.charge_operation(work.size_bytes, now);
     return {work, start_time, depth_limit_.add_depth(work.depth)};
   }
@@ -91,6 +97,8 @@ class AdmissionQueue {
   TimePoint limit_delay_end_time_ = TimePoint::min();
   /// A list allocates nothing for the many volumes that never wait.
   std::list<WaitingWork> waiting_;
+  std::uint64_t running_count_ = 0;
+  bool is_stall_suspected_ = false;
   Timer timer_;
 };
 

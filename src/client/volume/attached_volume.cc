@@ -67,7 +67,7 @@ void AttachedVolume::apply_limits(const proto::VolumeLimits& limits) {
 // Without a grant, servers deny each read, which is retried. The refusal alone does not show that,
 // because the snapshot of a trashed volume is refused too, and stays readable.
 void AttachedVolume::handle_snapshot_refusal() {
-  if (pending_count_ > 0 && std::exchange(is_stalled_since_refusal_, true)) {
+  if (admission_.detect_stall()) {
     attachment_.fence_attachment();
   }
 }
@@ -125,7 +125,6 @@ bool AttachedVolume::accept_operation(Access access, ByteRange range, std::uint6
 template <typename T>
 void AttachedVolume::complete_operation(Access access, Callback<T>& callback,
                                         std::type_identity_t<Result<T>> result) {
-  is_stalled_since_refusal_ = false;
   pending_write_count_ -= access == Access::kWrite ? 1 : 0;
   if (--pending_count_ == 0 && awaits_operations_) {
     stop_before_detach();

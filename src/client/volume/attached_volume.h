@@ -112,8 +112,6 @@ class AttachedVolume final : public Volume {
   std::uint64_t pending_count_ = 0;
   /// The writes and discards among the pending operations.
   std::uint64_t pending_write_count_ = 0;
-  /// The monitors refused the snapshot while operations were pending, and none has completed since.
-  bool is_stalled_since_refusal_ = false;
   bool is_detaching_ = false;
   /// Whether the detach continues when the last pending operation completes.
   bool awaits_operations_ = false;
