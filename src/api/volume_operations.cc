@@ -188,6 +188,28 @@ bool has_conflicting_attachment(const proto::VolumeInfo& volume, const Attachmen
          ((token != 0 && !options.may_exist) || (options.is_forced && !volume.standby().empty()));
 }
 
+/// After a gateway's crash the record has no token, and the first attach that follows stores its
+/// own.
+Result<proto::ExportInfo> attach_and_confirm_token(const ApiCall& call, CallProgress progress,
+                                                   const AttachmentOptions& options) {
+  Result<proto::ExportInfo> info = attach_volume(call.session, options);
+  if (!options.may_exist || call.get_flag("may_exist") || options.is_migrating ||
+      progress == CallProgress::kCompleted) {
+    return info;
+  }
+  const auto volume =
+      info.and_then([&](const auto& /*info*/) { return call.session.fetch_volume(options.name); });
+  if (!volume) {
+    return forward_error(volume);
+  }
+  if (has_conflicting_attachment(
+          *volume, {.gateway_name = options.gateway_name, .attach_token = options.attach_token})) {
+    return make_error(ErrorCode::kInUse, "another command has attached volume '{}' to {}",
+                      options.name, options.gateway_name);
+  }
+  return info;
+}
+
 Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
   AttachmentOptions options{.name = get_target_name(call),
                             .gateway_name = call.get_string("gateway"),
@@ -234,7 +256,7 @@ Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
     // An attachment from before the first copy is another caller's.
     options.may_exist |= may_have_taken_effect(progress) || !is_member;
   }
-  return attach_volume(call.session, options).map([&](const proto::ExportInfo& info) {
+  return attach_and_confirm_token(call, progress, options).map([&](const proto::ExportInfo& info) {
     return make_json_response(
         {{"name", options.name}, {"address", info.address()}, {"uri", info.address()}});
   });
