@@ -120,6 +120,26 @@ def test_unreadable_sector_between_superblocks_harms_nothing(start_cluster, star
         assert count_formats(cluster) == format_count
 
 
+def test_disks_with_a_flipped_bit_in_both_labels_keep_their_data(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size="128M", partitions=16)
+    handle = connect_nbd(cluster.create_and_attach_volume(VOLUME_BYTES))
+    data = os.urandom(VOLUME_BYTES)
+    write_range(handle, 0, data)
+    format_count = count_formats(cluster)
+    cluster.kill_processes(*HOLDERS)
+    for name in HOLDERS:
+        (path,) = cluster.get_disk_paths(name)
+        contents = path.read_bytes()
+        for offset_bytes in (3, 31 * BLOCK_BYTES + 20):
+            write_file_range(path, offset_bytes, bytes([contents[offset_bytes] ^ 4]))
+    cluster.start_processes(*HOLDERS)
+
+    cluster.check_replicas_identical()
+    is_intact = read_range(handle, 0, VOLUME_BYTES) == data
+    assert is_intact
+    assert count_formats(cluster) == format_count
+
+
 def test_hung_disk_is_named_and_returns(start_cluster, start_load):
     cluster = start_cluster(servers=3, partitions=256)
     with cover_first_disks(cluster, "server-1") as (disk,):

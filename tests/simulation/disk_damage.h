@@ -20,8 +20,8 @@ enum class FlipTarget : std::uint8_t {
 ///
 /// With a second flipped bit in one log block, a disk's last commit can look unwritten, which
 /// silently rolls the disk back. That is the boundary of the fault model of rule R10, so such
-/// damage is undone. So is damage to both labels, after which the disk counts as foreign until an
-/// operator wipes it.
+/// damage is undone. So is a second flipped bit in both superblocks, after which the disk can count
+/// as foreign until an operator wipes it.
 std::size_t flip_bits(SimulatedDisk& disk, const Parameters& parameters, Random& random,
                       FlipTarget target, double probability);
 

@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "disk_store_fixture.h"
 #include "storage/format/log_block.h"
+#include "storage/format/superblock.h"
 #include "storage/quarantine.h"
 
 namespace kobalt {
@@ -33,6 +34,25 @@ TEST_F(DiskStoreTest, RepairsOneSuperblockAndReportsTwoAsCorrupted) {
   }
   EXPECT_EQ(get_error_code(open_disk()), ErrorCode::kCorrupted);
   EXPECT_EQ(get_store().get_label().cluster_id, kLabel.cluster_id);
+}
+
+TEST_F(DiskStoreTest, CorrectsOneFlippedBitInBothLabelsAndRefusesTwo) {
+  constexpr std::uint64_t kLabelBytes = 34;
+  const auto flip_both_labels = [&](std::uint64_t byte_index) {
+    for (const storage::BlockAddress address : storage::kSuperblockAddresses) {
+      disk.flip_bit(address * kBlockBytes + byte_index);
+    }
+  };
+  ASSERT_TRUE(write_blocks(kKey, {0, 1}));
+  for (std::uint64_t byte_index = 0; byte_index < kLabelBytes; ++byte_index) {
+    flip_both_labels(byte_index);
+    ASSERT_TRUE(open_disk()) << "byte_index=" << byte_index;
+    EXPECT_EQ(get_store().get_label().cluster_id, kLabel.cluster_id);
+    EXPECT_EQ(read_fragment(kKey)->data.size(), kBlockBytes);
+  }
+  flip_both_labels(12);
+  flip_both_labels(13);
+  EXPECT_EQ(get_error_code(open_disk()), ErrorCode::kFailedPrecondition);
 }
 
 TEST_F(DiskStoreTest, FormatHidesEarlierLog) {

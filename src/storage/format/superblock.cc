@@ -6,6 +6,7 @@
 
 #include "base/byte_codec.h"
 #include "base/checksum.h"
+#include "storage/format/block_reference.h"
 
 namespace kobalt::storage {
 namespace {
@@ -44,6 +45,14 @@ DecodedCopy decode_copy(ByteSpan block) {
   superblock.checkpoint_end_id = reader.read_fixed<CommitId>();
   copy.is_intact = verify_checksum() && copy.is_label_intact;
   return copy;
+}
+
+/// Decodes a copy whose label has one flipped bit. Both checksums must accept the correction.
+DecodedCopy decode_corrected_copy(ByteSpan block) {
+  std::array<std::byte, kSectorBytes> sector;
+  copy_bytes(block.first(sector.size()), sector.data());
+  std::ignore = correct_flipped_bit(sector, [&] { return decode_copy(sector).is_intact; });
+  return decode_copy(sector);
 }
 
 Result<Superblock> validate_geometry(const Superblock& superblock, std::uint64_t disk_bytes) {
@@ -99,9 +108,15 @@ bool is_superblock_intact(ByteSpan block) { return decode_copy(block).is_intact;
 
 Result<Superblock> decode_superblock(ByteSpan header, std::uint64_t disk_bytes, DiskLabel& label) {
   std::array<DecodedCopy, kSuperblockAddresses.size()> copies;
-  std::ranges::transform(kSuperblockAddresses, copies.begin(), [&](BlockAddress address) {
-    return decode_copy(header.subspan(address * kBlockBytes, kBlockBytes));
-  });
+  const auto get_copy_block = [&](BlockAddress address) {
+    return header.subspan(address * kBlockBytes, kBlockBytes);
+  };
+  std::ranges::transform(kSuperblockAddresses, copies.begin(), decode_copy, get_copy_block);
+  // Without a label the disk counts as foreign, so its server would neither open nor refill it.
+  if (std::ranges::none_of(copies, &DecodedCopy::is_label_intact)) {
+    std::ranges::transform(kSuperblockAddresses, copies.begin(), decode_corrected_copy,
+                           get_copy_block);
+  }
   if (copies[0].is_intact && copies[1].is_intact &&
       is_later_state(copies[1].superblock, copies[0].superblock)) {
     copies[0] = copies[1];
