@@ -8,4 +8,5 @@ Found by `bench/main_job` and `bench/failures`. **Open.**
 that is merely slow ([client-overload.md](client-overload.md)). That gave 30 ms, against 23 ms before the loss.
 
 The rest takes speed work, which has not been tried. The same holds for PROMISE-17, the figures at half of the peak in
-[the comparison with 0.1.0](promise-and-test-comparison.md). Only the benchmarks show them, on an idle machine, so CI has no test of either.
+[the comparison with 0.1.0](promise-and-test-comparison.md). Only the benchmarks show them, on an idle machine. Their expected failures are in
+`test_benchmark_bugs.py`, which the step `full-known-bugs` runs.
