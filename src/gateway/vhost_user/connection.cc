@@ -115,7 +115,9 @@ Result<bool> Connection::receive_missing_bytes() {
 void Connection::finish_request(Result<Session::Reply> reply) {
   end_idle_period();
   if (reply && !*reply && (header_.flags & kNeedReplyFlag) != 0) {
-    *reply = Body{encode_struct(std::uint64_t{0})};
+    // Every field of the configuration space is read-only.
+    const std::uint64_t error_code = header_.type == RequestType::kSetConfig ? 1 : 0;
+    *reply = Body{encode_struct(error_code)};
   }
   const Result<void> sent = reply.and_then([this](const Session::Reply& body) {
     if (!body) {

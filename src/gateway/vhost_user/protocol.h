@@ -33,6 +33,7 @@ enum class RequestType : std::uint32_t {
   kSetQueueEnabled = 18,
   kSetBackEndChannel = 21,
   kGetConfig = 24,
+  kSetConfig = 25,
   kGetMaxRegionCount = 36,
   kAddMemoryRegion = 37,
   kRemoveMemoryRegion = 38,

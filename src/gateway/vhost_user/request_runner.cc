@@ -125,7 +125,9 @@ void RequestRunner::finish_request(std::size_t request_index, BlockStatus status
   const DescriptorChain& chain = requests_[request_index].chain;
   const bool has_status = context_.memory.write_bytes(
       chain.writable_ranges, chain.writable_bytes - 1, std::as_bytes(std::span(&status, 1)));
-  queue_.complete_request(chain.head_index, has_status ? written_bytes + 1 : 0);
+  // The used length is that of a written prefix, so it excludes a status after unwritten bytes.
+  const bool is_fully_written = has_status && written_bytes + 1 == chain.writable_bytes;
+  queue_.complete_request(chain.head_index, is_fully_written ? written_bytes + 1 : written_bytes);
   if (const auto write_id = std::exchange(requests_[request_index].write_id, std::nullopt)) {
     completed_write_ids_.push_back(*write_id);
   }

@@ -100,6 +100,31 @@ TEST_P(VhostUserServerTest, FailsInvalidRequestsAndContinues) {
   EXPECT_EQ(get_status(3), VIRTIO_BLK_S_UNSUPP);
 }
 
+TEST_P(VhostUserServerTest, UsedLengthCountsOnlyTheWrittenPrefix) {
+  submit_request(0, VIRTIO_BLK_T_IN, kVolumeBytes / kSectorBytes);
+  submit_request(1, VIRTIO_BLK_T_IN, 0);
+  complete_requests();
+  EXPECT_EQ(get_status(0), VIRTIO_BLK_S_IOERR);
+  // The head and the length of each entry.
+  EXPECT_EQ(guest.read_memory(TestFrontEnd::kUsedAddress + 4, 16),
+            encode_struct(std::array<std::uint32_t, 4>{0, 0, 3, kSectorBytes + 1}));
+}
+
+TEST_P(VhostUserServerTest, RefusesAWriteToTheConfigurationAndContinues) {
+  // The offset, the size, the flags and the new value.
+  const std::string payload =
+      encode_struct(std::array<std::uint32_t, 3>{offsetof(virtio_blk_config, wce), 1, 0}) + '\1';
+  guest.send_request(RequestType::kSetConfig, payload);
+  EXPECT_EQ(guest.receive_bytes(), "");
+  const Header header{RequestType::kSetConfig, kVersion | kNeedReplyFlag,
+                      static_cast<std::uint32_t>(payload.size())};
+  guest.send_bytes(encode_struct(header) + payload);
+  EXPECT_TRUE(guest.receive_bytes().ends_with(encode_struct(std::uint64_t{1})));
+  submit_request(0, VIRTIO_BLK_T_IN, 0);
+  complete_requests();
+  EXPECT_EQ(get_status(0), VIRTIO_BLK_S_OK);
+}
+
 TEST_P(VhostUserServerTest, DescriptorLoopBreaksTheQueueWhichCanStillBeStopped) {
   guest.write_descriptor(15, {0, 0, Descriptor::kHasNext, 15});
   guest.submit_chain(15);

@@ -107,6 +107,7 @@ Result<void> Session::configure_device(RequestType type, ByteReader& reader, Bod
     case RequestType::kResetOwner:
     case RequestType::kSetProtocolFeatures:
     case RequestType::kSetQueueError:
+    case RequestType::kSetConfig:
       return {};
     case RequestType::kSetFeatures:
       return set_features(reader.read_fixed<std::uint64_t>());
