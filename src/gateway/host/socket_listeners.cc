@@ -14,11 +14,16 @@
 namespace kobalt {
 namespace {
 
+/// TCP_RTO_MAX_MS, which kernels before Linux 6.15 refuse. It limits the interval between probes
+/// of a zero window, which otherwise grows to 120 s. Two intervals of silence end the connection.
+constexpr int kTcpMaxRtoOption = 44;
+
 /// Ends a connection 30 s after its client has vanished, because it blocks the client's successor.
 /// Keepalive probes cover an idle connection, and NbdSocketServer one with unacknowledged data.
 void limit_tcp_silence(int socket) {
   for (const auto& [option, value] :
-       {std::pair(TCP_KEEPIDLE, 10), std::pair(TCP_KEEPINTVL, 5), std::pair(TCP_KEEPCNT, 4)}) {
+       {std::pair(TCP_KEEPIDLE, 10), std::pair(TCP_KEEPINTVL, 5), std::pair(TCP_KEEPCNT, 4),
+        std::pair(kTcpMaxRtoOption, 15'000)}) {
     ::setsockopt(socket, IPPROTO_TCP, option, &value, sizeof(value));
   }
 }
