@@ -6,6 +6,7 @@ import time
 import pytest
 from dev_cluster import BLOCK_BYTES, MIB, wait_until
 from disk_faults import flip_bits
+from gateway_support import SECOND_GATEWAY
 from transfer_support import check_contents, import_contents, write_volume
 from verified_load import NEW_BLOCK, connect_nbd, read_range, write_range
 
@@ -24,6 +25,12 @@ def create_clone(cluster, size_bytes):
     return contents
 
 
+def check_attached_contents(handle, contents):
+    for offset in range(0, len(contents), MIB):
+        is_equal = read_range(handle, offset, MIB) == contents[offset : offset + MIB]
+        assert is_equal, f"wrong data at offset={offset}"
+
+
 def test_bandwidth_limit_applies_to_a_flatten(cluster):
     contents = create_clone(cluster, 16 * MIB)
     cluster.run_kobalt("volume", "limit", "disk", "--bandwidth", "4M")
@@ -33,6 +40,36 @@ def test_bandwidth_limit_applies_to_a_flatten(cluster):
     cluster.run_kobalt("volume", "limit", "disk", "--bandwidth", "0")
     cluster.run_kobalt("snapshot", "delete", "template@base")
     check_contents(cluster, "disk", contents)
+
+
+def test_rate_limited_flatten_ends_despite_handovers(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size="128M", partitions=16, gateways=2)
+    contents = bytearray(create_clone(cluster, 16 * MIB))
+    cluster.run_kobalt("volume", "limit", "disk", "--bandwidth", "4M")
+    handles = [
+        connect_nbd(cluster.attach_volume("disk", *options))
+        for options in ((), (*SECOND_GATEWAY, "--migrate"))
+    ]
+    # A range that the clone has only in part must still be copied.
+    for offset in range(MIB - BLOCK_BYTES, len(contents), MIB):
+        write_range(handles[0], offset, NEW_BLOCK)
+        contents[offset : offset + BLOCK_BYTES] = NEW_BLOCK
+    command = cluster.start_kobalt("volume", "flatten", "disk")
+
+    def has_ended_after_handovers():
+        for handle in handles:
+            read_range(handle, 0, BLOCK_BYTES)
+        time.sleep(1)
+        return command.poll() is not None
+
+    try:
+        wait_until(has_ended_after_handovers, "the flatten ends")
+    finally:
+        command.kill()
+    assert command.wait() == 0
+    cluster.run_kobalt("volume", "limit", "disk", "--bandwidth", "0")
+    cluster.run_kobalt("snapshot", "delete", "template@base")
+    check_attached_contents(handles[0], contents)
 
 
 def test_flatten_without_space_fails_and_can_be_repeated(cluster):
@@ -46,9 +83,7 @@ def test_flatten_without_space_fails_and_can_be_repeated(cluster):
         "the flatten fits into the freed space",
     )
     cluster.run_kobalt("snapshot", "delete", "template@base")
-    for offset in range(0, len(contents), MIB):
-        is_equal = read_range(handle, offset, MIB) == contents[offset : offset + MIB]
-        assert is_equal, f"wrong data at offset={offset}"
+    check_attached_contents(handle, contents)
 
 
 def test_flatten_fails_until_a_lost_block_is_overwritten(cluster):

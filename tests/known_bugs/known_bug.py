@@ -83,14 +83,6 @@ def create_written_volume(cluster, size_bytes, name="disk", written_bytes=BLOCK_
     return handle
 
 
-def create_clone(cluster, size_bytes):
-    """Makes `disk` a detached clone of template@base, which is full of OLD_BLOCK."""
-    create_written_volume(cluster, size_bytes, "template", CHUNK_BYTES).shutdown()
-    cluster.run_kobalt("volume", "detach", "template")
-    cluster.run_kobalt("snapshot", "create", "template@base")
-    cluster.run_kobalt("volume", "clone", "template@base", "disk")
-
-
 @contextlib.contextmanager
 def run_process(*command, **popen_options):
     """Yields the process, and kills it afterwards."""

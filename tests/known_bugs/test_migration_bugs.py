@@ -1,18 +1,14 @@
 """Live migration."""
 
-import time
-
 import pytest
-from dev_cluster import CHUNK_BYTES, MIB
+from dev_cluster import CHUNK_BYTES
 from gateway_support import SECOND_GATEWAY
 from known_bug import (
     SMALL_CLUSTER,
     check_symptom_absent,
-    create_clone,
     create_written_volume,
     mark_known_bug,
     poll_until,
-    start_command,
     try_read,
 )
 from verified_load import connect_nbd
@@ -38,19 +34,3 @@ def test_source_continues_if_the_monitors_fail_during_a_handover(cluster):
     poll_until(lambda: cluster.query_json("volume", "info", "disk")["is_clean"])
     cluster.kill_processes("monitor-1")
     check_symptom_absent(try_read(source, 0) != "pending", "the source's read hangs")
-
-
-@mark_known_bug("HANG-85", is_strict=False)
-def test_rate_limited_flatten_ends_despite_handovers(cluster):
-    create_clone(cluster, 16 * MIB)
-    cluster.run_kobalt("volume", "limit", "disk", "--bandwidth", "4M")
-    handles = [connect_nbd(cluster.attach_volume("disk")), attach_destination(cluster)]
-    with start_command(cluster, "volume", "flatten", "disk") as command:
-
-        def has_ended_after_handovers():
-            for handle in handles:
-                try_read(handle, 0)
-            time.sleep(1)
-            return command.poll() is not None
-
-        check_symptom_absent(poll_until(has_ended_after_handovers), "the flatten does not end")

@@ -77,7 +77,7 @@ void BlockWriter::split_write(ByteRange piece, const Buffer& data, ByteRange blo
 }
 
 void BlockWriter::write_if_absent(ChunkIndex chunk_index, BlockRange range, ChunkFragment blocks,
-                                  Callback<void> callback) {
+                                  Callback<ChunkFragment> callback) {
   const ByteRange bytes{std::uint64_t{chunk_index} * kChunkBytes + range.first_block * kBlockBytes,
                         range.block_count * kBlockBytes};
   if (Lock* lock = find_lock(bytes)) {
@@ -88,9 +88,10 @@ void BlockWriter::write_if_absent(ChunkIndex chunk_index, BlockRange range, Chun
     return;
   }
   locks_.emplace(bytes.offset_bytes, Lock{bytes});
-  auto finish = [this, bytes, callback = std::move(callback)](const Result<void>& result) mutable {
+  auto finish = [this, bytes,
+                 callback = std::move(callback)](Result<ChunkFragment> result) mutable {
     release_lock(bytes);
-    callback(result);
+    callback(std::move(result));
   };
   blocks_.get_attachment().get_router().read_blocks(
       {chunk_index, range, ReadContent::kVersionsOnly, /*is_after_pending_writes=*/true},
@@ -103,7 +104,10 @@ void BlockWriter::write_if_absent(ChunkIndex chunk_index, BlockRange range, Chun
         BlockTable table(range);
         table.add_fragment(blocks);
         table.remove_blocks(*own);
-        write_data_extents(chunk_index, table.build_fragment(), std::move(finish));
+        write_data_extents(chunk_index, table.build_fragment(),
+                           [own, finish = std::move(finish)](const Result<void>& result) mutable {
+                             finish(result.and_then([&] { return own; }));
+                           });
       });
 }
 

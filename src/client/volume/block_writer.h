@@ -24,8 +24,9 @@ class BlockWriter {
   void write_piece(ByteRange piece, Buffer data, Callback<void> callback);
 
   /// Writes those data blocks of `blocks`, which lie in `range`, that the volume has never written.
+  /// Returns the versions of the blocks that the volume had in `range` before.
   void write_if_absent(ChunkIndex chunk_index, BlockRange range, ChunkFragment blocks,
-                       Callback<void> callback);
+                       Callback<ChunkFragment> callback);
 
  private:
   /// Covers at most one block.

@@ -12,6 +12,14 @@ constexpr std::size_t kMaxRunningChunks = 4;
 constexpr BlockIndex kPieceBlocks = 64;
 constexpr Duration kRetryDelay = std::chrono::seconds(5);
 
+/// Returns whether `own` has a version of each block in `piece` for which `origin` has data.
+bool has_data_blocks_of(const ChunkFragment& own, const ChunkFragment& origin, BlockRange piece) {
+  BlockTable missing_blocks(piece);
+  missing_blocks.add_fragment(origin);
+  missing_blocks.remove_blocks(own);
+  return find_data_ranges(missing_blocks.build_fragment(), kPieceBlocks).empty();
+}
+
 }  // namespace
 
 Flattener::Flattener(CloneOverlay& blocks, BlockWriter& writer, std::uint64_t size_bytes)
@@ -49,7 +57,8 @@ void Flattener::start_chunks() {
     blocks_.get_origin().read_blocks(
         {chunk_index, kWholeChunk, ReadContent::kVersionsOnly},
         lifetime_.guard([this, chunk_index](const Result<ChunkFragment>& versions) {
-          versions ? copy_pieces(chunk_index, find_data_ranges(*versions, kPieceBlocks))
+          versions ? skip_copied_pieces(chunk_index, find_data_ranges(*versions, kPieceBlocks),
+                                        *versions)
                    : finish_chunk(chunk_index, forward_error(versions));
         }));
   }
@@ -81,6 +90,27 @@ void Flattener::list_next_range() {
       }));
 }
 
+void Flattener::skip_copied_pieces(ChunkIndex chunk_index, std::vector<BlockRange> pieces,
+                                   ChunkFragment origin_versions) {
+  if (!is_limited_ || is_stopped_ || pieces.empty()) {
+    copy_pieces(chunk_index, std::move(pieces));
+    return;
+  }
+  const BlockRange piece = pieces.back();
+  // Without blocks it only reads the clone's versions, under the same lock as for a copy.
+  writer_.write_if_absent(
+      chunk_index, piece, {},
+      [this, chunk_index, piece, pieces = std::move(pieces),
+       origin_versions = std::move(origin_versions)](const Result<ChunkFragment>& own) mutable {
+        if (own && has_data_blocks_of(*own, origin_versions, piece)) {
+          pieces.pop_back();
+          skip_copied_pieces(chunk_index, std::move(pieces), std::move(origin_versions));
+        } else {
+          copy_pieces(chunk_index, std::move(pieces));
+        }
+      });
+}
+
 void Flattener::copy_pieces(ChunkIndex chunk_index, std::vector<BlockRange> pieces) {
   if (pieces.empty()) {
     finish_chunk(chunk_index, {});
@@ -107,12 +137,12 @@ void Flattener::copy_last_piece(ChunkIndex chunk_index, std::vector<BlockRange> 
       {chunk_index, piece}, lifetime_.guard([this, chunk_index, piece, pieces = std::move(pieces)](
                                                 Result<ChunkFragment> blocks) mutable {
         if (blocks) {
-          writer_.write_if_absent(
-              chunk_index, piece, std::move(*blocks),
-              [this, chunk_index, pieces = std::move(pieces)](const Result<void>& result) mutable {
-                result ? copy_pieces(chunk_index, std::move(pieces))
-                       : finish_chunk(chunk_index, result);
-              });
+          writer_.write_if_absent(chunk_index, piece, std::move(*blocks),
+                                  [this, chunk_index, pieces = std::move(pieces)](
+                                      const Result<ChunkFragment>& result) mutable {
+                                    result ? copy_pieces(chunk_index, std::move(pieces))
+                                           : finish_chunk(chunk_index, forward_error(result));
+                                  });
         } else if (blocks.error().code == ErrorCode::kCorrupted) {
           copy_absent_blocks(chunk_index, piece, std::move(pieces), blocks.error());
         } else {

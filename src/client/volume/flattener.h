@@ -21,6 +21,7 @@ class Flattener {
   void set_limits(const proto::VolumeLimits& limits) {
     if (!is_stopped_) {
       admission_.set_limits(limits);
+      is_limited_ = limits.iops() != 0 || limits.bytes_per_second() != 0;
     }
   }
   [[nodiscard]] bool is_copying() const { return running_count_ > 0; }
@@ -29,6 +30,10 @@ class Flattener {
   [[nodiscard]] bool has_failed() const { return failure_ != proto::FLATTEN_NO_FAILURE; }
   void start_chunks();
   void list_next_range();
+  /// Calls copy_pieces. Under a rate limit, it first drops the last `pieces` in which the clone has
+  /// every data block of `origin_versions`, so an earlier holder's copies are not charged again.
+  void skip_copied_pieces(ChunkIndex chunk_index, std::vector<BlockRange> pieces,
+                          ChunkFragment origin_versions);
   void copy_pieces(ChunkIndex chunk_index, std::vector<BlockRange> pieces);
   void copy_last_piece(ChunkIndex chunk_index, std::vector<BlockRange> pieces);
   /// Continues after the origin's `piece` failed with `error`, without the blocks that the clone
@@ -48,6 +53,7 @@ class Flattener {
   std::vector<ChunkIndex> remaining_chunks_;
   std::size_t running_count_ = 0;
   bool is_stopped_ = false;
+  bool is_limited_ = false;
   proto::FlattenFailure failure_ = proto::FLATTEN_NO_FAILURE;
   Task stop_task_;
   Timer retry_timer_;
