@@ -1,16 +1,20 @@
-# PROMISE-37: a repeated API detach of a snapshot removes a later attachment
+# PROMISE-37: a repeated API detach of a snapshot removed a later attachment
 
 **Found by** an independent test of snapshots, run by a model, which read the code.
 
-**Symptom.** A detach of a snapshot with an `Idempotency-Key` gets 503 because its gateway is down. The gateway starts,
-and another caller detaches the snapshot and attaches it again. The repetition removes that attachment, although
-`docs/api.md` promises to leave it. Its readers are disconnected, and no data is lost.
+**Symptom.** A detach of a snapshot with an `Idempotency-Key` got 503 because its gateway was down. The gateway started,
+and another caller detached the snapshot and attached it again. The repetition removed that attachment, although
+`docs/api.md` promises to leave it. Its readers were disconnected, and no data was lost.
 
-**Cause.** The monitors record no attachment of a snapshot, so the first copy has no attachment id to record.
+**Cause.** The monitors record no attachment of a snapshot, so the first copy had no attachment id to record.
 
-**Open.** No fix was attempted. One would store a state sequence in each snapshot's export on the gateway, and send the
-sequence of the first copy with each detach. That changes every attach of a snapshot, and a forced detach, which does
-not reach the gateway, needs the same in its grant.
+**Fix.** A snapshot's export on the gateway, and a restricted gateway's grant, store the state sequence of their attach.
+A repetition sends the sequence at which the command journal recorded its first copy. The gateway and the leader leave
+an export or a grant that is not older.
 
-**Test.** The expected failure `test_repeated_snapshot_detach_spares_a_later_attachment` in
-`tests/known_bugs/test_api_bugs.py`.
+**Cost.** An attach of a snapshot and a repeated detach each make one more query.
+
+**Tests.** `test_repeated_snapshot_detach_spares_only_a_later_attachment` and
+`test_repeated_forced_snapshot_detach_spares_only_a_later_grant` in `tests/cluster/test_api_retries.py`.
+
+**Remaining.** A gateway or a `kobalt volume attach` of 0.1.0 stores no sequence, so a repetition removes that attachment.

@@ -67,12 +67,14 @@ bool may_permit_attach(const Session& session) {
 }
 
 /// A volume's grant ends with its attachment, but the monitors record none for a snapshot.
-Result<void> end_snapshot_access(Session& session, const AttachmentOptions& options) {
+Result<void> end_snapshot_access(Session& session, const AttachmentOptions& options,
+                                 std::uint64_t start_sequence = 0) {
   if (!is_snapshot_name(options.name)) {
     return {};
   }
-  const auto reply =
-      session.call_monitor(kEndSnapshotAccess, make_access_request(session, options));
+  proto::GatewayAccessRequest request = make_access_request(session, options);
+  request.set_start_sequence(start_sequence);
+  const auto reply = session.call_monitor(kEndSnapshotAccess, request);
   // A gateway of the role client has no grant, so only a forced detach would have no effect.
   const std::optional<ErrorCode> code = get_error_code(reply);
   const bool has_no_grant = code == ErrorCode::kNotFound || code == ErrorCode::kUnsupported;
@@ -113,7 +115,7 @@ Result<proto::ExportInfo> request_export(Session& session, const AttachmentOptio
   if (options.protocol) {
     request.set_protocol(*options.protocol);
   }
-  if (options.is_forced) {
+  if (options.is_forced || is_snapshot_name(options.name)) {
     // Read here, because a paused or cut-off gateway may proceed after this command has ended.
     const Result<proto::StateSequence> known = session.call_monitor(kGetSequence, {});
     if (!known) {
@@ -180,18 +182,24 @@ Result<proto::ExportInfo> attach_volume(Session& session, const AttachmentOption
 Result<void> detach_volume(Session& session, const AttachmentOptions& options) {
   proto::GatewayCommand command;
   command.mutable_detach()->set_volume_name(options.name);
+  command.mutable_detach()->set_start_sequence(options.start_sequence);
   const auto request_detach = [&] {
     return run_gateway_command(session, get_gateway_name(session, options), command)
         .map(kIgnoreReply);
   };
   return check_encoding(options).and_then([&] {
     if (options.is_forced) {
-      return is_snapshot_name(options.name) ? end_snapshot_access(session, options)
-                                            : remove_gateway(session, options);
+      return is_snapshot_name(options.name)
+                 ? end_snapshot_access(session, options, options.start_sequence)
+                 : remove_gateway(session, options);
     }
     Result<void> detached = retry_on_conflict(request_detach);
+    // A grant can be later than its export, and must not outlast it.
+    const std::uint64_t start_sequence = detached ? 0 : options.start_sequence;
     return detached || detached.error().code == ErrorCode::kNotFound
-               ? end_snapshot_access(session, options).and_then([&] { return detached; })
+               ? end_snapshot_access(session, options, start_sequence).and_then([&] {
+                   return detached;
+                 })
                : detached;
   });
 }

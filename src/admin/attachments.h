@@ -21,6 +21,8 @@ struct AttachmentOptions {
   bool may_exist = false;
   /// See AttachExportRequest. 0 selects a random one.
   std::uint64_t attach_token = 0;
+  /// See DetachExportRequest.
+  std::uint64_t start_sequence = 0;
 };
 
 /// Makes a gateway export a volume, or a snapshot read-only.

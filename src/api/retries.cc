@@ -403,6 +403,13 @@ Result<HttpResponse> track_progress(
   });
 }
 
+Result<std::uint64_t> fetch_start_sequence(const ApiCall& call) {
+  proto::CommandQuery query;
+  query.set_request_token(derive_stage_token(call, kStartedStage));
+  query.set_needs_sequence(true);
+  return call.session.call_monitor(kFindCommand, query).map(&proto::StateSequence::sequence);
+}
+
 bool release_abandoned_attachments(const ApiCall& call) {
   bool has_released = false;
   for (const std::string& name :

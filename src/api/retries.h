@@ -78,6 +78,9 @@ enum class CallProgress : std::uint8_t {
 Result<HttpResponse> track_progress(const ApiCall& call,
                                     absl::FunctionRef<Result<HttpResponse>(CallProgress)> workflow);
 
+/// Returns the StateSequence at which track_progress has recorded the call's first copy.
+Result<std::uint64_t> fetch_start_sequence(const ApiCall& call);
+
 /// Releases the call's volumes from the temporary attachments of monitors that have stopped.
 /// Returns whether there was one.
 bool release_abandoned_attachments(const ApiCall& call);

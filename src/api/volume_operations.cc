@@ -298,24 +298,32 @@ Result<std::string> select_detached_gateway(const ApiCall& call) {
   return volume.map([](const proto::VolumeInfo& info) { return info.holder(); });
 }
 
-Result<void> run_detach(const ApiCall& call) {
+Result<void> run_detach(const ApiCall& call, CallProgress progress) {
   const std::string name = get_target_name(call);
+  // The monitors record no attachment of a snapshot, so `progress` does not reveal a later one.
+  const Result<std::uint64_t> start_sequence =
+      progress == CallProgress::kPending && is_snapshot_name(name) ? fetch_start_sequence(call) : 0;
+  if (!start_sequence) {
+    return forward_error(start_sequence);
+  }
   const Result<bool> was_attached = record_detach_start(call);
   const Result<void> result =
       was_attached.and_then([&](bool /*value*/) { return select_detached_gateway(call); })
           .and_then([&](const auto& gateway_name) {
-            return detach_volume(
-                call.session,
-                {.name = name, .gateway_name = gateway_name, .is_forced = call.get_flag("force")});
+            return detach_volume(call.session, {.name = name,
+                                                .gateway_name = gateway_name,
+                                                .is_forced = call.get_flag("force"),
+                                                .start_sequence = *start_sequence});
           });
   const bool is_tolerated = get_error_code(result) == ErrorCode::kNotFound &&
                             (call.get_flag("if_exists") || was_attached.value_or(false));
-  return is_tolerated ? Result<void>() : result;
+  const bool is_reattached = *start_sequence != 0 && get_error_code(result) == ErrorCode::kFenced;
+  return is_tolerated || is_reattached ? Result<void>() : result;
 }
 
 Result<HttpResponse> handle_detach(const ApiCall& call) {
   return track_progress(call, [&](CallProgress progress) {
-    return (may_have_taken_effect(progress) ? Result<void>() : run_detach(call))
+    return (may_have_taken_effect(progress) ? Result<void>() : run_detach(call, progress))
         .map(respond_with_name(get_target_name(call)));
   });
 }

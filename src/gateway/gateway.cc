@@ -5,6 +5,7 @@
 
 #include "base/concurrent.h"
 #include "gateway/exports/target_lookup.h"
+#include "protocol/messages/access_methods.h"
 #include "protocol/messages/gateway_methods.h"
 
 namespace kobalt {
@@ -41,8 +42,13 @@ void resume_unless_exported(const proto::VolumeInfo& target, ExportTable& export
 
 /// The monitors list this gateway as the holder of a volume that it does not export, if the reply
 /// to an attach was lost.
-void resume_and_detach(const proto::VolumeInfo& target, ExportTable& exports,
-                       ExportCallback callback) {
+void resume_and_detach(const proto::VolumeInfo& target, std::uint64_t start_sequence,
+                       ExportTable& exports, ExportCallback callback) {
+  if (is_later_attachment(exports.get_attach_sequence(get_export_key(target)), start_sequence)) {
+    callback(make_error(ErrorCode::kFenced, "'{}' was attached after start_sequence={}",
+                        target.name(), start_sequence));
+    return;
+  }
   resume_unless_exported(target, exports,
                          [&exports, key = get_export_key(target), callback = std::move(callback)](
                              const Result<proto::ExportInfo>& resumed) mutable {
@@ -93,7 +99,7 @@ void Gateway::register_methods() {
     start_command(&Gateway::attach_name, request, std::move(responder));
   });
   control_server_->register_method(kDetachExport, [=](const auto& request, auto responder) {
-    start_command(&Gateway::detach_name, request.volume_name(), std::move(responder));
+    start_command(&Gateway::detach_name, request, std::move(responder));
   });
   control_server_->register_method(kListExports, [this](const proto::Empty&, Responder responder) {
     proto::ListExportsReply reply;
@@ -111,7 +117,7 @@ void Gateway::run_command(const proto::GatewayCommand& command, ExportCallback c
   if (command.has_attach()) {
     attach_name(command.attach(), is_abandoned, std::move(callback));
   } else {
-    detach_name(command.detach().volume_name(), is_abandoned, std::move(callback));
+    detach_name(command.detach(), is_abandoned, std::move(callback));
   }
 }
 
@@ -143,26 +149,30 @@ void Gateway::attach_name(const proto::AttachExportRequest& request, Abandonment
       });
 }
 
-void Gateway::detach_name(const std::string& name, AbandonmentCheck is_abandoned,
+void Gateway::detach_name(const proto::DetachExportRequest& request, AbandonmentCheck is_abandoned,
                           ExportCallback callback) {
-  resolve_name(name, [this, is_abandoned = std::move(is_abandoned), callback = std::move(callback)](
-                         const Result<proto::VolumeInfo>& target, bool has_removed) mutable {
-    if (is_abandoned()) {
-      callback(make_abandonment_error());
-      return;
-    }
-    auto finish = [has_removed,
-                   callback = std::move(callback)](const Result<proto::ExportInfo>& info) mutable {
-      const bool is_done = has_removed && get_error_code(info) == ErrorCode::kNotFound;
-      callback(is_done ? proto::ExportInfo() : info);
-    };
-    if (target) {
-      dispatcher_.run_operation(get_export_key(*target),
-                                std::bind_front(resume_and_detach, *target), std::move(finish));
-    } else {
-      finish(forward_error(target));
-    }
-  });
+  resolve_name(request.volume_name(),
+               [this, start_sequence = request.start_sequence(),
+                is_abandoned = std::move(is_abandoned), callback = std::move(callback)](
+                   const Result<proto::VolumeInfo>& target, bool has_removed) mutable {
+                 if (is_abandoned()) {
+                   callback(make_abandonment_error());
+                   return;
+                 }
+                 auto finish = [has_removed, callback = std::move(callback)](
+                                   const Result<proto::ExportInfo>& info) mutable {
+                   const bool is_done = has_removed && get_error_code(info) == ErrorCode::kNotFound;
+                   callback(is_done ? proto::ExportInfo() : info);
+                 };
+                 if (target) {
+                   dispatcher_.run_operation(
+                       get_export_key(*target),
+                       std::bind_front(resume_and_detach, *target, start_sequence),
+                       std::move(finish));
+                 } else {
+                   finish(forward_error(target));
+                 }
+               });
 }
 
 void Gateway::resolve_name(const std::string& name,

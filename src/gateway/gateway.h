@@ -39,7 +39,8 @@ class Gateway {
   /// An abandoned command starts nothing, and an export that it has added is detached again.
   void attach_name(const proto::AttachExportRequest& request, AbandonmentCheck is_abandoned,
                    ExportCallback callback);
-  void detach_name(const std::string& name, AbandonmentCheck is_abandoned, ExportCallback callback);
+  void detach_name(const proto::DetachExportRequest& request, AbandonmentCheck is_abandoned,
+                   ExportCallback callback);
   /// Like find_target, but it first removes the exports of deleted targets that had the name.
   /// `callback` also learns whether there were any. Fails with kConflict during another lookup of
   /// `name`, so that commands do not queue up while the monitors are unreachable.

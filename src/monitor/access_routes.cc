@@ -64,13 +64,18 @@ proto::TokenList list_tokens(Leader& leader, const proto::Empty& /*request*/) {
   return list;
 }
 
-Result<proto::Empty> find_command(Leader& /*leader*/, ChangeDraft& draft,
-                                  const proto::CommandQuery& query) {
+Result<proto::StateSequence> find_command(Leader& /*leader*/, ChangeDraft& draft,
+                                          const proto::CommandQuery& query) {
   if (!draft.has_command(query.request_token())) {
     return make_error(ErrorCode::kNotFound, "no recent command has request_token={:016x}",
                       query.request_token());
   }
-  return {};
+  proto::StateSequence reply;
+  if (query.needs_sequence()) {
+    const auto sequence = draft.get_state().get_commands().find_sequence(query.request_token());
+    reply.set_sequence(sequence.value_or(draft.get_next_sequence()));
+  }
+  return reply;
 }
 
 Result<proto::Empty> record_token(Leader& /*leader*/, ChangeDraft& draft,

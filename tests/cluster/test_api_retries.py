@@ -14,7 +14,7 @@ import pytest
 from api_client import ApiClient
 from dev_cluster import MIB, wait_until
 from test_upgrade import attach_to_previous_gateway, previous, run_as  # noqa: F401
-from verified_load import NEW_BLOCK, connect_nbd, wait_for_export, write_range
+from verified_load import NEW_BLOCK, connect_nbd, read_range, wait_for_export, write_range
 
 WORKER_COUNT = 64
 KEY_HEADER = {"Idempotency-Key": "1"}
@@ -357,6 +357,54 @@ def test_repeated_detach_spares_a_later_migration(cluster, api):
     handle = connect_nbd(cluster.attach_volume("disk", "--migrate", *second_gateway))
     assert send_detach() == 200
     write_range(handle, 0, NEW_BLOCK)
+
+
+@pytest.mark.parametrize("is_restricted", [False, True], ids=["client", "restricted"])
+def test_repeated_snapshot_detach_spares_only_a_later_attachment(start_cluster, is_restricted):
+    def send_detaches():
+        requests = [f"POST /v1/volumes/disk/snapshots/{name}/detach" for name in uris]
+        return {send_with_key(api, request, gateway="gateway-1") for request in requests}
+
+    cluster = start_cluster(servers=3, restricted_gateways=is_restricted)
+    api = ApiClient(cluster)
+    cluster.create_volume("disk", MIB)
+    uris = {}
+    for name in ("reattached", "unchanged"):
+        cluster.run_kobalt("snapshot", "create", f"disk@{name}")
+        uris[name] = cluster.attach_volume(f"disk@{name}")
+    cluster.kill_processes("gateway-1")
+    assert send_detaches() == {503}
+    cluster.start_processes("gateway-1")
+    wait_for_export(uris["reattached"]).shutdown()
+    cluster.run_kobalt("volume", "detach", "disk@reattached")
+    uris["reattached"] = cluster.attach_volume("disk@reattached")
+    cluster.kill_processes("gateway-1")
+    cluster.start_processes("gateway-1")
+    for uri in uris.values():
+        wait_for_export(uri).shutdown()
+
+    wait_until(lambda: send_detaches() == {200}, "the repetitions succeed")
+    assert read_range(connect_nbd(uris["reattached"]), 0, MIB) == bytes(MIB)
+    with pytest.raises(nbd.Error):
+        connect_nbd(uris["unchanged"])
+
+
+def test_repeated_forced_snapshot_detach_spares_only_a_later_grant(start_cluster):
+    cluster = start_cluster(servers=3, restricted_gateways=True)
+    api = ApiClient(cluster)
+    cluster.create_volume("disk", MIB)
+    body = {"gateway": "gateway-1", "force": True}
+    for name, expected_status in (("reattached", 200), ("unchanged", 404)):
+        detach = ("POST", f"/v1/volumes/disk/snapshots/{name}/detach", body)
+        cluster.run_kobalt("snapshot", "create", f"disk@{name}")
+        cluster.attach_volume(f"disk@{name}")
+        assert send_half_closed(cluster, api, *detach, KEY_HEADER) == 503
+        if name == "reattached":
+            cluster.run_kobalt("volume", "detach", f"disk@{name}")
+            cluster.attach_volume(f"disk@{name}")
+        assert api.send_request(*detach, KEY_HEADER).status == 200
+        # Without a key, a forced detach succeeds exactly if the grant exists.
+        assert api.send_request(*detach).status == expected_status
 
 
 def test_repetitions_outlast_a_reboot_of_the_gateway(cluster, api):

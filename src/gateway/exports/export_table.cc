@@ -217,6 +217,10 @@ void ExportTable::open_snapshot_export(Attach attach) {
         Result<proto::LocalExport> state =
             build_snapshot_export(context_.cluster_id, status && status->is_finalized(),
                                   attach.target, attach.settings, attach.resumed);
+        if (state) {
+          state->set_attach_sequence(attach.resumed ? attach.resumed->attach_sequence()
+                                                    : attach.request.known_sequence());
+        }
         attach.callback(state ? serve_export(attach, *state, false) : forward_error(state));
       });
 }

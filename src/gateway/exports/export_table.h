@@ -37,6 +37,10 @@ class ExportTable {
   [[nodiscard]] bool has_provisional_export(const ExportKey& key) const {
     return has_export(key) && exports_.at(key)->is_provisional();
   }
+  /// Returns LocalExport.attach_sequence, or 0 if there is no such export.
+  [[nodiscard]] std::uint64_t get_attach_sequence(const ExportKey& key) const {
+    return has_export(key) ? exports_.at(key)->get_state().attach_sequence() : 0;
+  }
   [[nodiscard]] std::optional<proto::ExportInfo> describe_export(const ExportKey& key) const;
   [[nodiscard]] std::vector<proto::ExportInfo> list_exports() const;
   [[nodiscard]] ClientStatistics collect_statistics() const { return client_.collect_statistics(); }

@@ -8,6 +8,7 @@
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_record.h"
 #include "monitor/state/access_grants.h"
+#include "protocol/messages/access_methods.h"
 
 namespace kobalt {
 namespace {
@@ -46,6 +47,7 @@ Result<bool> end_snapshot_grants(ChangeDraft& draft, const proto::GatewayAccessR
     const proto::VolumeRecord* found = draft.find_volume(volume_id);
     const auto is_ended = [&](const proto::AccessGrant& grant) {
       return grant.gateway_id() == gateway_id && grant.snapshot_id() != 0 &&
+             !is_later_attachment(grant.attach_sequence(), request.start_sequence()) &&
              (volume_id == snapshot.volume_id() ? grant.snapshot_id() == snapshot.snapshot_id()
                                                 : grant.attached_name() == request.name());
     };
@@ -74,6 +76,7 @@ Result<void> add_snapshot_grant(ChangeDraft& draft, const proto::GatewayAccessRe
   grant.set_gateway_id(gateway_id);
   grant.set_snapshot_id(snapshot.snapshot_id());
   grant.set_attached_name(request.name());
+  grant.set_attach_sequence(draft.get_state().get_sequence());
   // The gateway has ended its export of a trashed volume's snapshot of this name.
   return end_snapshot_grants(draft, request, {}).and_then([&](bool /*has_ended*/) {
     return store_grants(draft, request, std::move(volume));

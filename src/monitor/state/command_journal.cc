@@ -13,6 +13,12 @@ std::size_t count_commands(std::uint64_t token) {
 
 }  // namespace
 
+std::optional<std::uint64_t> CommandJournal::find_sequence(std::uint64_t token) const {
+  const auto found =
+      std::ranges::find(commands_.rbegin(), commands_.rend(), token, &Command::token);
+  return found == commands_.rend() ? std::nullopt : std::optional(found->sequence);
+}
+
 void CommandJournal::add_command(std::uint64_t token, std::uint64_t sequence) {
   if (token != 0 && tokens_.insert(token).second) {
     commands_.push_back({token, sequence});

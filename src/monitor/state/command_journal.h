@@ -19,6 +19,8 @@ class CommandJournal {
   static constexpr std::size_t kMaxTokenCount = 8 * kCapacity;
 
   [[nodiscard]] bool has_token(std::uint64_t token) const { return tokens_.contains(token); }
+  /// Takes linear time, starting at the latest command.
+  [[nodiscard]] std::optional<std::uint64_t> find_sequence(std::uint64_t token) const;
   /// Every command with a higher sequence is in the journal.
   [[nodiscard]] std::uint64_t get_forgotten_sequence() const { return forgotten_sequence_; }
 

@@ -10,6 +10,11 @@ namespace kobalt {
 /// The bits that are set in a token which records a stage of a command, and not a command.
 inline constexpr std::uint64_t kStageTokenMask = std::uint64_t{0xFF} << 56U;
 
+/// Returns whether a detach spares a snapshot's export or grant. See DetachExportRequest.
+constexpr bool is_later_attachment(std::uint64_t attach_sequence, std::uint64_t start_sequence) {
+  return start_sequence != 0 && attach_sequence >= start_sequence;
+}
+
 // Methods of the leading monitor.
 
 /// Lets a restricted gateway attach a volume or a snapshot once, in the request's mode. The permit
@@ -20,7 +25,7 @@ inline constexpr Method<proto::GatewayAccessRequest, proto::Empty> kEndSnapshotA
 /// Replaces any earlier revocation for that gateway.
 inline constexpr Method<proto::GatewayRevocation, proto::Empty> kRevokeGateway{197};
 /// Fails with kNotFound unless a recent command with that token has taken effect.
-inline constexpr Method<proto::CommandQuery, proto::Empty> kFindCommand{199};
+inline constexpr Method<proto::CommandQuery, proto::StateSequence> kFindCommand{199};
 /// Makes kFindCommand succeed for that token. For commands that a gateway executes.
 inline constexpr Method<proto::CommandQuery, proto::Empty> kRecordCommand{194};
 /// Fails with kUnavailable while a holder from which the volume was taken can still complete
