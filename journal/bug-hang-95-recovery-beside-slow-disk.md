@@ -15,4 +15,5 @@ can wait for that disk, which must first resolve the chunk's recent writes.
 | After 300 ms, start a second recovery with the first source last, and keep that source last if the second one ends first | It keeps R10. In 11 runs each, waits over 5 s fell from 4 runs to none, waits of 3 s or more from 9 to 3, and the longest from 8.3 to 4.8 s. It is not in the code: it still misses the bound, it can double the transfers of an overloaded server, and no simulator scenario was found that fails only without it. |
 | Skip the slow member | Not tried. That member may hold the only copy of an acknowledged write (DATA-40). |
 
-**Test.** None. A cluster test with a fixed delay per disk operation did not show the wait.
+**Test.** `test_restarted_server_votes_within_3_seconds_while_another_disk_is_slow` is expected to fail in some runs; it did in 1 of 3.
+The delay must be random: a fixed one did not show the wait.

@@ -35,6 +35,8 @@ class DiskFaults:
     is_hung: bool = False
     # Bounds each operation's hang. Killing a process waits for its pending operations.
     max_hang_seconds: float | None = None
+    # Each operation waits for a random time of up to this, concurrently with the others.
+    max_delay_seconds: float = 0
 
 
 class FaultyDisk:
@@ -139,6 +141,8 @@ class DiskFileSystem(fusepy.Operations):
 
     def begin_operation(self, error_probability):
         self.condition.wait_for(lambda: not self.faults.is_hung, self.faults.max_hang_seconds)
+        if self.faults.max_delay_seconds:
+            self.condition.wait(self.random.uniform(0, self.faults.max_delay_seconds))
         if not self.is_powered or self.draw_fault(error_probability):
             raise fusepy.FuseOSError(errno.EIO)
 
