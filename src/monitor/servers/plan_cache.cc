@@ -151,22 +151,35 @@ absl::btree_map<ServerId, std::uint32_t> PlanCache::compute_replica_limits() con
   if (used_bytes == 0 || complete_count == 0) {
     return {};
   }
+  const auto count_replicas = [&](double room_bytes) {
+    return static_cast<std::uint32_t>(std::clamp<double>(room_bytes * complete_count / used_bytes,
+                                                         0, state_.get_map().rows.size()));
+  };
   for (auto& [server_id, limit] : limits) {
     const double room_bytes = compute_planned_room(tracker_.get_usable_space(server_id));
-    limit += static_cast<std::uint32_t>(std::clamp<double>(room_bytes * complete_count / used_bytes,
-                                                           0, state_.get_map().rows.size()));
+    limit += count_replicas(room_bytes);
+    // Small replicas are complete first, so the mean underestimates those still on their way. Until
+    // they have arrived, only freed space raises a limit that the previous plan has reached.
+    if (const std::uint32_t* planned_count = find_value(limited_servers_, server_id);
+        planned_count != nullptr &&
+        (has_outdated_report(server_id) || !tracker_.get_view(server_id).copy_states.empty())) {
+      const double freed_bytes = room_bytes - planned_room_bytes_.at(server_id);
+      limit = std::min(limit, *planned_count + count_replicas(freed_bytes));
+    }
   }
   return limits;
 }
 
+bool PlanCache::has_outdated_report(ServerId server_id) const {
+  return tracker_.is_up(server_id) &&
+         tracker_.get_view(server_id).report_epoch < state_.get_map().epoch;
+}
+
 bool PlanCache::has_limit_risen() const {
-  // An outdated report omits the new replicas, which would count as complete and empty.
-  const auto has_outdated_report = [this](const auto& server) {
-    return tracker_.is_up(server.first) &&
-           tracker_.get_view(server.first).report_epoch < state_.get_map().epoch;
-  };
   if (limited_servers_.empty() ||
-      std::ranges::any_of(state_.get_map().servers, has_outdated_report)) {
+      std::ranges::any_of(state_.get_map().servers, [this](const auto& server) {
+        return has_outdated_report(server.first);
+      })) {
     return false;
   }
   return std::ranges::any_of(compute_replica_limits(), [this](const auto& entry) {
@@ -187,6 +200,9 @@ void PlanCache::start_planner(Inputs inputs) {
   is_planning_ = true;
   inputs_ = inputs;
   const PlanConstraints constraints = build_constraints(*inputs_);
+  for (const auto& [server_id, limit] : constraints.replica_limits) {
+    planned_room_bytes_[server_id] = compute_planned_room(tracker_.get_usable_space(server_id));
+  }
   loop_.run_in_background(
       [constraints, servers = std::move(inputs.servers), assignment] {
         *assignment = plan_assignment(servers, *assignment, constraints).assignment;

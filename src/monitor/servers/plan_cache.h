@@ -54,6 +54,8 @@ class PlanCache {
   [[nodiscard]] bool is_overfull(ServerId server_id) const;
   [[nodiscard]] PlanConstraints build_constraints(const Inputs& inputs) const;
   [[nodiscard]] absl::btree_map<ServerId, std::uint32_t> compute_replica_limits() const;
+  /// An outdated report omits the new replicas, which would count as complete and empty.
+  [[nodiscard]] bool has_outdated_report(ServerId server_id) const;
   /// Returns whether one of `limited_servers_` has received its replicas and has room for more.
   [[nodiscard]] bool has_limit_risen() const;
   void start_planner(Inputs inputs);
@@ -67,6 +69,8 @@ class PlanCache {
   Assignment assignment_;
   /// The servers that `assignment_` fills to their limits, with their numbers of replicas.
   absl::btree_map<ServerId, std::uint32_t> limited_servers_;
+  /// The room from which each server's latest limit was computed.
+  absl::btree_map<ServerId, double> planned_room_bytes_;
   bool is_planning_ = false;
   Lifetime lifetime_;
 };

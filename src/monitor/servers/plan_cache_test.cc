@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "base/units.h"
+#include "monitor/monitor_fixture.h"
+#include "sim/simulated_loop.h"
 
 namespace kobalt {
 namespace {
@@ -23,6 +25,83 @@ TEST(PlanCacheTest, RepeatedPlansReach85Percent) {
     space.used_bytes += static_cast<std::uint64_t>(compute_planned_room(space));
   }
   EXPECT_NEAR(static_cast<double>(space.used_bytes) / space.capacity_bytes, 0.85, 1e-3);
+}
+
+/// The servers 1 and 4 share one of three racks. Server 1 has left, and the map follows a plan that
+/// fills server 4 to its limit. No server has reported that map yet.
+class ReplicaLimitTest : public MonitorFixture {
+ protected:
+  static constexpr PartitionId kPartitionCount = 200;
+
+  void SetUp() override {
+    state = load_state(encode_change(build_initial_snapshot(kPartitionCount))).value();
+    for (ServerId server_id = 1; server_id <= 6; ++server_id) {
+      proto::RegisterServerRequest request = make_registration(server_id);
+      request.set_rack(fmt::format("rack-{}", server_id % 3));
+      ASSERT_TRUE(commit_registration(request));
+    }
+    for (PartitionId partition_id = 0; partition_id < kPartitionCount; ++partition_id) {
+      set_row({.replicas = partition_id % 2 == 0 ? ServerSet{1, 2, 3} : ServerSet{4, 5, 6}},
+              partition_id);
+    }
+    commit_edit([](ChangeDraft& draft) {
+      draft.edit_record(1).set_is_replaced(true);
+      update_weight(draft, 1);
+    });
+    for (ServerId server_id = 1; server_id <= 6; ++server_id) {
+      report_usage(server_id, 50 * kMiB, CopyState::kComplete);
+    }
+    first_planned_count = count_planned_replicas();
+    ASSERT_NEAR(first_planned_count, 160, 1);
+    const Assignment assignment = *cache.get_assignment();
+    for (PartitionId partition_id = 0; partition_id < kPartitionCount; ++partition_id) {
+      set_row({.replicas = assignment[partition_id]}, partition_id);
+    }
+    ASSERT_TRUE(get_row().replicas.contains(4));
+  }
+
+  /// `copy_state` is that of partition 0.
+  void report_usage(ServerId server_id, std::uint64_t used_bytes, CopyState copy_state) {
+    proto::HeartbeatRequest heartbeat = make_heartbeat(server_id);
+    heartbeat.mutable_disks(0)->set_used_bytes(used_bytes);
+    tracker.record_heartbeat(heartbeat);
+    report_copy(server_id, copy_state);
+  }
+
+  /// Returns the number of replicas that the plan gives server 4.
+  std::ptrdiff_t count_planned_replicas() {
+    while (cache.get_assignment() == nullptr) {
+      scheduler.run_for(std::chrono::seconds(1));
+    }
+    return std::ranges::count_if(*cache.get_assignment(),
+                                 [](const ServerSet& servers) { return servers.contains(4); });
+  }
+
+  Scheduler scheduler{1};
+  SimulatedLoop loop{scheduler};
+  PlanCache cache{loop, state, tracker};
+  std::ptrdiff_t first_planned_count = 0;
+};
+
+TEST_F(ReplicaLimitTest, OutdatedReportDoesNotRaiseLimit) {
+  cache.invalidate_plan();
+  EXPECT_EQ(count_planned_replicas(), first_planned_count);
+}
+
+TEST_F(ReplicaLimitTest, LimitRisesOnlyAfterTheLastReplicaIsComplete) {
+  report_usage(4, 60 * kMiB, CopyState::kIncomplete);
+  cache.invalidate_plan();
+  EXPECT_EQ(count_planned_replicas(), first_planned_count);
+  for (ServerId server_id = 1; server_id <= 6; ++server_id) {
+    report_usage(server_id, tracker.get_space(server_id).used_bytes, CopyState::kComplete);
+  }
+  EXPECT_GT(count_planned_replicas(), first_planned_count);
+}
+
+TEST_F(ReplicaLimitTest, FreedSpaceRaisesLimitWhileAReplicaIsIncomplete) {
+  report_usage(4, 40 * kMiB, CopyState::kIncomplete);
+  cache.invalidate_plan();
+  EXPECT_GT(count_planned_replicas(), first_planned_count);
 }
 
 }  // namespace
