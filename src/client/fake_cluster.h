@@ -108,6 +108,8 @@ class FakeServer {
   Duration write_interval{};
   /// Fails writes and merges.
   std::optional<ErrorCode> write_error;
+  /// Fails the reads and writes of this volume.
+  std::optional<VolumeId> unavailable_volume_id;
   bool corrupts_transfers = false;
   bool sends_clock = true;
 
@@ -135,6 +137,10 @@ class FakeServer {
   }
 
   void handle_block_request(MethodId method_id, const BlockRequest& request, Responder responder) {
+    if (request.header.key.volume_id == unavailable_volume_id) {
+      responder.send_error({ErrorCode::kUnavailable});
+      return;
+    }
     if (!admit_request(method_id, request.header.epoch, request.header.generation, responder)) {
       return;
     }

@@ -233,5 +233,27 @@ TEST_F(VolumeTest, DestructionDropsPendingCallbacks) {
   EXPECT_EQ(count_requests(kWriteBlocks), 3);
 }
 
+TEST_F(VolumeTest, DiscardThatWaitsForASharedOriginEndsWithItsVolume) {
+  proto::Origin& origin = *monitor.volume.add_origins();
+  origin.set_volume_id(2);
+  *origin.mutable_layers() = monitor.volume.layers();
+  for (const auto& [server_id, server] : servers) {
+    server->unavailable_volume_id = origin.volume_id();
+  }
+  const std::unique_ptr<Volume> sibling = attach_volume();
+  monitor.is_clean = true;
+  volume = attach_volume();
+  int piece_count = 0;
+  const auto begin_piece = [&](ByteRange /*piece*/) {
+    ++piece_count;
+    return DiscardObserver::Action::kSkip;
+  };
+  volume->discard_observed_range({0, kBlockBytes}, {begin_piece}, [](const Result<void>&) {});
+  scheduler.run_for(std::chrono::milliseconds(20));
+  volume.reset();
+  scheduler.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(piece_count, 0);
+}
+
 }  // namespace
 }  // namespace kobalt

@@ -65,11 +65,12 @@ void Discarder::discard_piece(const DiscardObserver& observer, ByteRange piece,
   const Attachment& attachment = blocks_.get_attachment();
   auto decision = std::make_unique<Decision>(attachment.get_loop(), std::move(callback));
   // A write needs only a quorum, whereas the read may also have to wait for a reconciliation.
+  // The read's callback owns the timer, and outlives this object in an origin that clones share.
   decision->timer.start(std::max(kMaxHedgeDelay + kMaxPollInterval,
                                  attachment.get_chunks().load.large_read_delay.get_delay()),
-                        [this, observer, piece, &completion = decision->callback] {
+                        lifetime_.guard([this, observer, piece, &completion = decision->callback] {
                           write_piece(observer, piece, std::move(completion));
-                        });
+                        }));
   blocks_.read_blocks({piece.get_chunk_index(), piece.get_blocks(), ReadContent::kVersionsOnly},
                       [this, observer, piece,
                        decision = std::move(decision)](const Result<ChunkFragment>& versions) {
