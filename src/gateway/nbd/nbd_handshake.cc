@@ -139,7 +139,7 @@ Handshake::Outcome Handshake::handle_export_name(std::string_view name) {
 
 Handshake::Outcome Handshake::handle_info(ByteReader reader) {
   const std::string_view name = read_string(reader);
-  // The reply always has every kind of information, so the requested kinds do not matter.
+  // The reply does not depend on the requested kinds of information.
   reader.read_bytes(read_field<std::uint16_t>(reader) * sizeof(InfoType));
   if (!check_syntax(reader) || !check_export_name(name)) {
     return Outcome::kInProgress;
@@ -150,7 +150,10 @@ Handshake::Outcome Handshake::handle_info(ByteReader reader) {
   }
   send_reply(OptionReply::kInfo,
              encode_fields(InfoType::kExport, description_.size_bytes, get_transmission_flags()));
-  send_reply(OptionReply::kInfo, encode_fields(InfoType::kName), description_.name);
+  // The volume's name does not open a TCP export.
+  if (!description_.tcp_names) {
+    send_reply(OptionReply::kInfo, encode_fields(InfoType::kName), description_.name);
+  }
   send_reply(OptionReply::kInfo,
              encode_fields(InfoType::kBlockSize, kMinIoBytes, kBlockBytes, kMaxIoBytes));
   send_reply(OptionReply::kAck);

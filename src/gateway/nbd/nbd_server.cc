@@ -19,9 +19,10 @@ Server::Server(EventLoop& loop, Volume& volume, ClientGate& gate, std::string vo
 void Server::accept_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
                                OutputQuery query_output) {
   // The socket of a closed connection may still hold unread writes, which must not start after the
-  // writes of its replacement.
-  remove_connections_if([](const Connection& other) {
-    return (other.is_tcp() || !other.is_admitted()) && other.get_stream().is_peer_closed();
+  // writes of its replacement. A TCP client counts as one only once it has sent the export's name.
+  remove_connections_if([&](const Connection& other) {
+    return ((other.is_tcp() && client.has_process()) || !other.is_admitted()) &&
+           other.get_stream().is_peer_closed();
   });
   // These are read to their end, which may be NBD_CMD_DISC.
   for (Connection& other : connections_) {
@@ -80,9 +81,13 @@ void Server::remove_connections_if(absl::FunctionRef<bool(const Connection&)> pr
 }
 
 bool Server::admit_connection(const Connection& connection) {
-  if (connection.is_tcp() && std::ranges::any_of(connections_, [](const Connection& other) {
-        return other.is_tcp() && other.is_admitted();
-      })) {
+  const auto is_tcp_predecessor = [&](const Connection& other) {
+    return connection.is_tcp() && other.is_tcp() && other.is_admitted();
+  };
+  remove_connections_if([&](const Connection& other) {
+    return is_tcp_predecessor(other) && other.get_stream().is_peer_closed();
+  });
+  if (std::ranges::any_of(connections_, is_tcp_predecessor)) {
     spdlog::warn("volume {}: refusing an NBD connection: another TCP connection is open",
                  volume_name_);
     return false;

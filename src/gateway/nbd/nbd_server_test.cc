@@ -483,6 +483,27 @@ TEST_F(NbdServerTest, TcpClientWithoutTheSecretNameLearnsAndBlocksNothing) {
   EXPECT_EQ(gate.connection_count, 1);
 }
 
+TEST_F(NbdServerTest, TcpConnectionWithoutTheNameLeavesAHalfClosedOneOpen) {
+  client_id.clear_process();
+  server.set_tcp_names({"disk"});
+  TestClient& client = open_session();
+  client.is_closed = true;
+  connect_client();
+  client.send_write(0, "a");
+  client.send_request({.command = Command::kDisconnect});
+  volume.complete_all();
+  EXPECT_EQ(volume.contents[0], 'a');
+}
+
+TEST_F(NbdServerTest, TcpExportOmitsTheVolumeNameThatItRefuses) {
+  client_id.clear_process();
+  server.set_tcp_names({"secret"});
+  TestClient& client = connect_client();
+  client.send_option(Option::kGo, encode_go("secret"));
+  EXPECT_THAT(client.received, Not(HasSubstr("disk")));
+  EXPECT_EQ(client.receive_option_replies().back(), OptionReply::kAck);
+}
+
 TEST_F(NbdServerTest, OnlyDisconnectCommandReleasesClient) {
   open_session().handler->handle_close({ErrorCode::kUnavailable, "closed"});
   open_session().send_request({.command = Command::kDisconnect});
