@@ -8,9 +8,24 @@
 - **Fix:** A server's offer lists its partitions. The leader refuses an archive, even with a confirmation, if a server with intact disks
   and a later epoch has left one of its rows. For the servers that report too late, and for `accept-loss` on a restored etcd: a server whose
   epoch jumps by a recovery's gap, and that is then a replica without a copy, creates the copy as failed.
-- **Cost:** After such a move, no recovery is possible without a later archive, just as if there were no archive at all.
-- **Open:** If none of the servers that a partition has left reports in time, the old map is still restored. A row with two deleted copies
-  then stalls, and `accept-loss` does not find the copies on the servers that the partition had moved to. By the code, a server that has left
-  but not yet deleted its copy votes with outdated data, and one whose first disk is absent at its next start can miss the jump of the epoch.
-  A fix needs the servers to store the rows that they have left.
-- **Tests:** `test_outdated_map.py`, and the expected failure `test_moved_partition_is_readable_after_a_recovery_of_an_older_map`.
+- **Second fix:** If none of the servers that a partition has left reports in time, the old map is still restored. A server that had left
+  but not yet deleted its copy then voted with outdated data. A row with two deleted copies stalled, `accept-loss` did not find the copies on
+  the move's targets, and targets that had joined after the archive were refused for good.
+  - Each disk's record has the epoch and the partitions that the server has left. After the epoch's jump, a replica among them is marked as
+    failed. This also works if the first disk is absent.
+  - In a recovered cluster, a server reports its copies with data in rows of which it is no member. The leader records those that it does not
+    know as retained and yet to be merged. Status names them, nothing deletes them, and `accept-loss` merges them directly after the voters.
+  - A server that a recovered cluster does not know continues from the registration on its disks.
+- **Cost:** If a server reports such a move in time, no recovery is possible without a later archive. If only the beginning of a move was
+  lost, status still asks for `accept-loss`, because the leader cannot tell that it never committed. Each disk's record has one more bitmap.
+- **Open:** All of these need `--confirm-data-loss` while every witness is missing. Only the failed check of the second was observed; the
+  rest follows from the code.
+  - A server that has been down since before it left a row votes with older data, until a target has reported and `accept-loss` has run. No
+    fix is possible while the targets are down, because no running process knows of the move. A seal in that time makes the older data final.
+  - A server that was stopped cleanly and started after the archive has dropped the archive's incarnation from its records, so its disks
+    fail the rollback check. Copies from lost moves are not found on those disks, nor on a disk that was added after the archive. A fix would
+    have to relax the rollback check, which protects every restart, and was not attempted.
+  - The mark is missed if the disk with the outdated copy is absent from the recovery until the server's next restart.
+  - The second fix needs a finalized upgrade.
+- **Tests:** `test_outdated_map.py`. In one run each of a lost expansion and a lost drain, with 10 servers and 64 partitions, 19 and 22
+  partitions stalled, and all 64 written blocks were current after `accept-loss`.

@@ -110,7 +110,7 @@ void Leader::run_policies(ChangeDraft& draft) {
   status_.update_reachability();
   // Plans in the background while the epoch is not due yet.
   plans_.get_assignment();
-  if (pipeline_.is_epoch_due()) {
+  if (!loss_acceptance_.record_orphaned_copies(draft) && pipeline_.is_epoch_due()) {
     edit_map(draft);
   }
   // A commit relies on what its servers have stored, so a disk that loses that must fail its check.

@@ -21,6 +21,7 @@ HeartbeatSender::HeartbeatSender(const ReplicaContext& context, Components compo
     : context_(context),
       components_(components),
       refusal_handler_(std::move(refusal_handler)),
+      nonmember_copies_(context),
       last_reply_time_(context.loop.get_time()),
       timer_(context.loop) {
   timer_.start({}, [this] { send_heartbeat(); });
@@ -81,6 +82,7 @@ void HeartbeatSender::save_known_state() {
     record.set_is_finalized(context_.view.is_finalized());
     record.set_epoch(context_.view.get_epoch());
     record.set_generation_revision(context_.view.get_generation_revision());
+    context_.partitions.record_left_partitions();
     // An error ends the incarnation.
     disk.save_record([](const Result<void>& /*result*/) {});
   }
@@ -93,6 +95,7 @@ proto::HeartbeatRequest HeartbeatSender::build_request() {
     if (report_sequence_ != context_.partitions.get_change_count()) {
       report_sequence_ = context_.partitions.get_change_count();
       report_ = context_.partitions.build_report(components_.disks.get_disks());
+      nonmember_copies_.add_to_report(report_);
     }
     if (completed_check_round_ != check_round_ && components_.scheduler.is_idle()) {
       completed_check_round_ = check_round_;

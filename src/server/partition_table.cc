@@ -52,10 +52,9 @@ std::vector<RowChange> PartitionTable::follow_map(RecoveryState recovery) {
   std::ranges::set_difference(partitions_, left, std::back_inserter(remaining));
   partitions_.clear();
   std::ranges::set_union(remaining, changed, std::back_inserter(partitions_));
-  if (lacks_recovered_replica()) {
-    assignment_.mark_unassigned_failure();
-  }
+  detect_restored_replicas();
   assignment_.assign_partitions(partitions_);
+  fail_outdated_copies();
   std::vector<PartitionId> restarted = assignment_.take_changed_partitions();
   std::erase_if(restarted, [&](PartitionId partition_id) { return !is_member_[partition_id]; });
   for (const PartitionId partition_id : restarted) {
@@ -82,17 +81,60 @@ std::vector<RowChange> PartitionTable::follow_map(RecoveryState recovery) {
   return changes;
 }
 
-bool PartitionTable::lacks_recovered_replica() const {
+void PartitionTable::detect_restored_replicas() {
   Epoch previous_epoch = followed_epoch_;
+  const proto::DiskRecord* latest_record = nullptr;
   for (const Disk* disk : followed_epoch_ == 0 ? assignment_.get_disks() : DiskList()) {
-    previous_epoch = std::max(previous_epoch, disk->get_record().epoch());
+    if (disk->get_record().epoch() > previous_epoch) {
+      latest_record = &disk->get_record();
+      previous_epoch = latest_record->epoch();
+    }
   }
-  // The recovery may have started from a lower epoch than this server's.
-  return previous_epoch != 0 && view_.get_epoch() > previous_epoch + (kCounterGap / 2) &&
-         std::ranges::any_of(partitions_, [this](PartitionId partition_id) {
-           return view_.get_map().rows[partition_id].replicas.contains(server_id_) &&
-                  assignment_.find_disk(partition_id) == nullptr;
-         });
+  if (previous_epoch == 0 || !spans_recovery(previous_epoch, view_.get_epoch())) {
+    return;
+  }
+  for (const PartitionId partition_id : partitions_) {
+    if (!view_.get_map().rows[partition_id].replicas.contains(server_id_)) {
+      continue;
+    }
+    if (assignment_.find_disk(partition_id) == nullptr) {
+      assignment_.mark_unassigned_failure();
+    }
+    if (latest_record == nullptr
+            ? !is_member_[partition_id]
+            : contains_partition(latest_record->left_partitions(), partition_id)) {
+      outdated_partitions_.push_back(partition_id);
+    }
+  }
+}
+
+void PartitionTable::fail_outdated_copies() {
+  std::vector<PartitionId> writable;
+  for (const PartitionId partition_id : std::exchange(outdated_partitions_, {})) {
+    if (view_.get_map().rows[partition_id].has_member(server_id_)) {
+      (assignment_.is_writable(partition_id) ? writable : outdated_partitions_)
+          .push_back(partition_id);
+    }
+  }
+  if (!writable.empty()) {
+    assignment_.mark_failures(writable);
+  }
+}
+
+void PartitionTable::record_left_partitions() {
+  if (!view_.is_finalized()) {
+    return;
+  }
+  std::string bitmap;
+  for (PartitionId partition_id = 0; partition_id < is_member_.size(); ++partition_id) {
+    if (!is_member_[partition_id] && !assignment_.is_deleted(partition_id)) {
+      set_partition(bitmap, partition_id, true);
+    }
+  }
+  for (Disk* disk : assignment_.get_disks()) {
+    disk->get_record().set_epoch(followed_epoch_);
+    disk->get_record().set_left_partitions(bitmap);
+  }
 }
 
 std::vector<RowChange> PartitionTable::restart_partitions(

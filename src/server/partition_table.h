@@ -36,6 +36,10 @@ class PartitionTable {
   /// they failed, and do not vote.
   void hold_partitions(std::span<const PartitionId> partition_ids);
 
+  /// Puts the followed epoch and the partitions that the server has left into the record of every
+  /// disk, without saving it.
+  void record_left_partitions();
+
   /// Returns how many rows of the whole map the last follow_map found changed, or 0 for the first.
   [[nodiscard]] std::uint32_t get_changed_row_count() const { return changed_row_count_; }
 
@@ -107,9 +111,10 @@ class PartitionTable {
   [[nodiscard]] bool may_vote(PartitionId partition_id) const {
     return assignment_.is_writable(partition_id) && !is_held_[partition_id];
   }
-  /// Whether a recovery since the last followed map has restored a row in which the server is a
-  /// replica without a copy. It may have deleted that copy after a move that the recovery lost.
-  [[nodiscard]] bool lacks_recovered_replica() const;
+  /// A recovery since the last followed map may have lost moves, and restored rows in which the
+  /// server is a replica whose copy is deleted or outdated. Such a copy must start as failed.
+  void detect_restored_replicas();
+  void fail_outdated_copies();
   void reset_progress(PartitionId partition_id, RecoveryState recovery);
   void add_to_report(PartitionId partition_id, proto::PartitionReport& report) const;
   RowChange follow_row(PartitionId partition_id);
@@ -121,6 +126,8 @@ class PartitionTable {
   Epoch followed_epoch_ = 0;
   std::uint32_t changed_row_count_ = 0;
   std::vector<PartitionId> partitions_;
+  /// Restored replicas whose copy is not marked as failed yet, because its disk is absent.
+  std::vector<PartitionId> outdated_partitions_;
   /// Indexed by partition id.
   std::vector<bool> is_member_;
   std::vector<bool> is_held_;

@@ -7,6 +7,7 @@ from dev_cluster import BLOCK_BYTES, MIB, wait_until
 from verified_load import NEW_BLOCK, connect_nbd, write_range
 
 OPTIONS = {"disks": 1, "disk_size": "64M", "partitions": 1}
+LATEST_BLOCK = b"l" * BLOCK_BYTES
 
 
 def drain_servers(cluster, names):
@@ -24,8 +25,11 @@ def drain_servers(cluster, names):
 
 def restart_with_wiped_etcd(cluster, server_name, restarts_server):
     """Leaves only one server running."""
+    processes = cluster.list_processes()
     names = [name for name in cluster.get_names("server") if restarts_server or name != server_name]
-    cluster.kill_processes("etcd-1", "monitor-1", *names)
+    cluster.kill_processes(
+        "etcd-1", "monitor-1", *(name for name in names if processes[name]["pid"])
+    )
     shutil.rmtree(cluster.directory / "etcd-1")
     cluster.try_start_processes("etcd-1", "monitor-1", server_name, "--timeout=3s")
     cluster.wait_for_status_error("cluster recover")
@@ -58,21 +62,67 @@ def test_archive_that_predates_a_move_is_refused(cluster, restarts_server):
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
 
 
-def recover_map_from_before_move(cluster):
-    """Returns the two replicas of the recovered row that have deleted their copies."""
-    replica_names = cluster.locate_replicas(0)
-    (former_witness,) = set(cluster.get_names("server")) - set(replica_names)
+def stop_witness_and_add_servers(cluster):
+    """Returns the witness, which is no replica, and whose archive lacks the two new servers."""
+    (former_witness,) = set(cluster.get_names("server")) - set(cluster.locate_replicas(0))
     cluster.stop_processes(former_witness)
     cluster.run_dev("add", "--servers=2")
-    drain_servers(cluster, replica_names[:2])
+    return former_witness
+
+
+def recover_from_witness(cluster, former_witness):
     restart_with_wiped_etcd(cluster, former_witness, restarts_server=False)
     cluster.run_kobalt("cluster", "recover", "--timeout=10s", "--confirm-data-loss")
-    return replica_names[:2]
 
 
-def test_replicas_that_were_deleted_after_a_lost_move_do_not_vote(cluster):
-    cluster.try_start_processes(*recover_map_from_before_move(cluster), "--timeout=3s")
+def wait_for_failed_copies(cluster, expected_count):
     wait_until(
-        lambda: cluster.run_kobalt("status", check=False).stdout.count("lost its copy") == 2,
-        "the partition is stalled with two failed copies",
+        lambda: (
+            cluster.run_kobalt("status", check=False).stdout.count("lost its copy")
+            == expected_count
+        ),
+        f"the partition is stalled with {expected_count} failed copies",
     )
+
+
+def test_copy_that_was_retained_after_a_lost_move_does_not_vote(cluster):
+    retaining, outdated, current = cluster.locate_replicas(0)
+    former_witness = stop_witness_and_add_servers(cluster)
+    # After a clean stop and a start, its disk would fail the recovered state's rollback check.
+    cluster.kill_processes(retaining)
+    cluster.run_kobalt("server", "drain", retaining.removeprefix("server-"))
+    cluster.wait_until_replaced(retaining)
+    # A retained copy is not deleted while a replica is down.
+    cluster.stop_processes(outdated)
+    cluster.try_start_processes(retaining, "--timeout=3s")
+    wait_until(lambda: cluster.get_status().get("up_server_count") == 4, f"{retaining} is up")
+    write_range(connect_nbd(cluster.attach_volume("disk")), 0, LATEST_BLOCK)
+    cluster.run_kobalt("volume", "detach", "disk")
+    cluster.stop_processes(retaining)
+    recover_from_witness(cluster, former_witness)
+
+    cluster.try_start_processes(retaining, outdated, "--timeout=3s")
+    wait_for_failed_copies(cluster, 1)
+    cluster.try_start_processes(current, "--timeout=3s")
+    assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
+
+
+def test_accept_loss_merges_the_copies_of_a_lost_move(cluster):
+    *drained_names, outdated = cluster.locate_replicas(0)
+    former_witness = stop_witness_and_add_servers(cluster)
+    drain_servers(cluster, drained_names)
+    handle = connect_nbd(cluster.attach_volume("disk"))
+    cluster.stop_processes(outdated)
+    write_range(handle, 0, LATEST_BLOCK)
+    recover_from_witness(cluster, former_witness)
+
+    # The copies that these servers have deleted do not vote.
+    cluster.try_start_processes(*drained_names, "--timeout=3s")
+    wait_for_failed_copies(cluster, 2)
+    cluster.try_start_processes(*cluster.get_names("server"), "--timeout=3s")
+    for server_id in (5, 6):
+        cluster.wait_for_problem(f"server {server_id} has 1 copies that .* has yet to merge")
+    report = cluster.query_json("cluster", "accept-loss", "--confirm-data-loss")
+    assert report["salvaged_partition_count"] == 1
+    assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
+    cluster.check_replicas_identical()

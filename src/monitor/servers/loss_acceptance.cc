@@ -34,6 +34,22 @@ absl::btree_set<PartitionId> list_unsalvaged_partitions(const ClusterState& stat
   return partition_ids;
 }
 
+void set_unsalvaged_copy(ChangeDraft& draft, ReplicaKey copy, bool is_unsalvaged) {
+  if (is_unsalvaged ==
+      absl::c_binary_search(draft.find_record(copy.server_id)->unsalvaged_partition_ids(),
+                            copy.partition_id)) {
+    return;
+  }
+  auto& ids = *draft.edit_record(copy.server_id).mutable_unsalvaged_partition_ids();
+  if (is_unsalvaged) {
+    ids.Add(copy.partition_id);
+    std::rotate(std::lower_bound(ids.begin(), ids.end() - 1, copy.partition_id), ids.end() - 1,
+                ids.end());
+  } else {
+    ids.erase(absl::c_lower_bound(ids, copy.partition_id));
+  }
+}
+
 /// Records that exactly the copies of `server_ids` remain to be merged.
 void set_unsalvaged_copies(ChangeDraft& draft, PartitionId partition_id,
                            const std::vector<ServerId>& server_ids) {
@@ -41,18 +57,8 @@ void set_unsalvaged_copies(ChangeDraft& draft, PartitionId partition_id,
     return;
   }
   for (const auto& [server_id, entry] : draft.get_state().get_map().servers) {
-    const bool remains = absl::c_linear_search(server_ids, server_id);
-    if (remains != absl::c_binary_search(draft.find_record(server_id)->unsalvaged_partition_ids(),
-                                         partition_id)) {
-      auto& ids = *draft.edit_record(server_id).mutable_unsalvaged_partition_ids();
-      if (remains) {
-        ids.Add(partition_id);
-        std::rotate(std::lower_bound(ids.begin(), ids.end() - 1, partition_id), ids.end() - 1,
-                    ids.end());
-      } else {
-        ids.erase(absl::c_lower_bound(ids, partition_id));
-      }
-    }
+    set_unsalvaged_copy(draft, {server_id, partition_id},
+                        absl::c_linear_search(server_ids, server_id));
   }
 }
 
@@ -72,6 +78,32 @@ void LossAcceptance::SalvagedRow::start_round(const ServerSet& kept) {
     }
     waiting.erase(waiting.begin());
   }
+}
+
+std::vector<ReplicaKey> LossAcceptance::list_orphaned_copies() const {
+  std::vector<ReplicaKey> copies;
+  for (const auto& [server_id, entry] : state_.get_map().servers) {
+    for (const PartitionId partition_id : tracker_.get_view(server_id).nonmember_copies) {
+      if (state_.is_finalized() && !state_.get_map().rows[partition_id].has_member(server_id) &&
+          !state_.get_retained_copies().contains({server_id, partition_id})) {
+        copies.push_back({server_id, partition_id});
+      }
+    }
+  }
+  std::ranges::sort(copies);
+  return copies;
+}
+
+bool LossAcceptance::record_orphaned_copies(ChangeDraft& draft) const {
+  if (draft.has_row_edits()) {
+    return false;
+  }
+  const std::vector<ReplicaKey> copies = list_orphaned_copies();
+  for (const ReplicaKey copy : copies) {
+    draft.put_retained_copy(copy);
+    set_unsalvaged_copy(draft, copy, true);
+  }
+  return !copies.empty();
 }
 
 bool LossAcceptance::has_lost_majority(PartitionId partition_id) const {
@@ -128,6 +160,14 @@ LossAcceptance::Holders LossAcceptance::find_holders(
       holders.has_complete_voter |= state == CopyState::kComplete;
     }
   }
+  // Guests read after the first round, and the targets of a lost move have the latest writes.
+  for (const ServerId server_id : retaining_servers) {
+    if (tracker_.get_view(server_id).nonmember_copies.contains(partition_id) &&
+        awaits_salvage(state_, {server_id, partition_id})) {
+      add_holder(server_id, true);
+    }
+  }
+  const bool has_orphaned_copy = holders.has_old_copy;
   for (const ServerId server_id : row.get_members()) {
     const ServerView& view = tracker_.get_view(server_id);
     const bool is_on_failed_disk = view.salvageable_partitions.contains(partition_id);
@@ -143,7 +183,7 @@ LossAcceptance::Holders LossAcceptance::find_holders(
     }
   }
   // The newest retained copy may be the only intact one, and a salvage can end after one round.
-  if (!holders.has_complete_voter && member_count >= kReplicaCount &&
+  if (!holders.has_complete_voter && !has_orphaned_copy && member_count >= kReplicaCount &&
       holders.servers.size() > member_count && !is_mutated("salvage_stops_at_three_copies")) {
     std::swap(holders.servers[kReplicaCount - 1], holders.servers[member_count]);
   }
@@ -186,7 +226,9 @@ ServerSet LossAcceptance::select_writable(const ServerSet& servers,
 
 Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
     ChangeDraft& draft, std::uint64_t outage_token, const proto::AcceptLossRequest& request) {
-  if (!request.is_dry_run() && (request.outage_token() != outage_token || is_salvaging())) {
+  const bool has_unrecorded_copy = !list_orphaned_copies().empty();
+  if (!request.is_dry_run() &&
+      (request.outage_token() != outage_token || is_salvaging() || has_unrecorded_copy)) {
     return make_error(ErrorCode::kConflict,
                       "the servers' states or the leader changed during the command, or an earlier "
                       "one is still running; see `kobalt status` and try again");
@@ -241,7 +283,8 @@ Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
     }
   }
   reply.set_merging_partition_count(salvaged_rows_.size());
-  reply.set_starting_server_count(tracker_.count_starting_servers());
+  reply.set_starting_server_count(
+      std::max(tracker_.count_starting_servers(), has_unrecorded_copy ? 1U : 0U));
   return reply;
 }
 

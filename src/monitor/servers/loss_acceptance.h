@@ -27,6 +27,10 @@ class LossAcceptance {
   Result<proto::AcceptLossReply> accept_loss(ChangeDraft& draft, std::uint64_t outage_token,
                                              const proto::AcceptLossRequest& request);
 
+  /// Records the copies whose moves a recovery has lost as retained, and as yet to be merged.
+  /// Returns whether there was one, in which case no row of the draft may be edited.
+  bool record_orphaned_copies(ChangeDraft& draft) const;
+
   /// Ends the running step of a salvage if all of its servers have carried it out. Returns whether
   /// that edited rows.
   bool advance_salvage(ChangeDraft& draft);
@@ -54,6 +58,8 @@ class LossAcceptance {
     ServerSet initial_replicas;
   };
 
+  /// Returns the sorted copies that servers report, but that are neither in a row nor retained.
+  [[nodiscard]] std::vector<ReplicaKey> list_orphaned_copies() const;
   /// Whether a majority of the replicas is known to be down or without a valid copy.
   [[nodiscard]] bool has_lost_majority(PartitionId partition_id) const;
   [[nodiscard]] Result<std::vector<PartitionId>> select_partitions(

@@ -10,6 +10,7 @@
 #include "base/mutation.h"
 #include "base/units.h"
 #include "monitor/servers/disk_records.h"
+#include "protocol/messages/commit_methods.h"
 
 namespace kobalt {
 namespace {
@@ -47,6 +48,12 @@ Result<void> validate_checked_disks(const proto::ServerRecord& record,
     }
   }
   return {};
+}
+
+/// Returns whether a recovery may have lost all registrations of the server.
+bool may_registration_be_lost(const ChangeDraft& draft, ServerId server_id) {
+  return draft.find_entry(server_id) == nullptr && draft.get_state().is_finalized() &&
+         spans_recovery(0, draft.get_state().get_map().epoch);
 }
 
 bool is_live(const ServerTracker& tracker, ServerId server_id) {
@@ -216,6 +223,7 @@ Result<proto::Registration> get_registration(ChangeDraft& draft, ServerTracker& 
           registration.set_incarnation(entry->incarnation);
           registration.set_may_hold_last_copy(tracker.may_hold_last_copy(request.server_id()));
         }
+        registration.set_may_be_lost(may_registration_be_lost(draft, request.server_id()));
         *registration.mutable_disks() = record.disks();
         *registration.mutable_disk_paths() = record.disk_paths();
         // A process asks without a known state before it opens any disk.
@@ -255,7 +263,8 @@ Result<proto::RegisterServerReply> register_server(ChangeDraft& draft, const Ser
     reply.set_was_stopped_cleanly(previous->was_stopped_cleanly());
     return reply;
   }
-  if (request.incarnation() != registered + 1) {
+  if (may_registration_be_lost(draft, server_id) ? request.incarnation() == 0
+                                                 : request.incarnation() != registered + 1) {
     return make_error(ErrorCode::kConflict,
                       "server_id={} cannot register incarnation={} after incarnation={}", server_id,
                       request.incarnation(), registered);

@@ -8,6 +8,7 @@
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/servers/disk_records.h"
+#include "protocol/messages/commit_methods.h"
 
 namespace kobalt {
 namespace {
@@ -39,6 +40,8 @@ void store_report(ServerView& view, const proto::PartitionReport& report,
   replace_partitions(view.salvageable_partitions, report.salvageable(), partition_count);
   replace_partitions(view.partitions_with_dropped_writes, report.with_dropped_writes(),
                      partition_count);
+  replace_partitions(view.nonmember_copies, report.nonmember_copies(), partition_count);
+  view.has_unchecked_copies = report.has_unchecked_copies();
   const bool has_new_missing =
       replace_partitions(view.missing_partitions, report.missing(), partition_count);
   if (replace_partitions(view.draining_partitions, report.draining(), partition_count) ||
@@ -264,8 +267,10 @@ void ServerTracker::record_registration_attempt(std::uint32_t server_id) {
 std::uint32_t ServerTracker::count_starting_servers() const {
   return std::ranges::count_if(state_.get_map().servers, [&](const auto& server) {
     const ServerView& view = views_[server.first];
-    return view.liveness == Liveness::kDown ? running_time_ < view.attempt_deadline
-                                            : view.report_epoch == 0;
+    return view.liveness == Liveness::kDown
+               ? running_time_ < view.attempt_deadline
+               : view.report_epoch == 0 || view.has_unchecked_copies ||
+                     spans_recovery(view.report_epoch, state_.get_map().epoch);
   });
 }
 

@@ -97,6 +97,8 @@ struct ServerView {
   PartitionIdSet draining_partitions;
   PartitionIdSet salvageable_partitions;
   PartitionIdSet partitions_with_dropped_writes;
+  PartitionIdSet nonmember_copies;
+  bool has_unchecked_copies = false;
   /// The report_sequence that last added a missing or draining partition.
   std::uint64_t vacating_report_sequence = 0;
   bool has_recovering_partition = false;

@@ -74,6 +74,9 @@ class ChangeDraft {
   /// Servers that leave the row retain their copies, unless no volume was ever created.
   void put_row(PartitionId partition_id, const PartitionRow& row) { rows_[partition_id] = row; }
   [[nodiscard]] bool has_row_edits() const { return !rows_.empty(); }
+  void put_retained_copy(ReplicaKey copy) {
+    add_retained_copy(change_, copy, state_.get_map().epoch);
+  }
   void erase_retained_copy(ReplicaKey copy) { add_retained_copy(change_, copy, 0); }
 
   [[nodiscard]] const std::string& get_stale_reason() const { return state_.get_stale_reason(); }

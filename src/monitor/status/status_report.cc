@@ -77,7 +77,7 @@ std::vector<std::string> list_server_problems(const StatusInputs& inputs) {
     if (const int count = inputs.state.get_servers().at(server_id).unsalvaged_partition_ids_size();
         count > 0) {
       problems.push_back(fmt::format(
-          "server {} has {} copies that `kobalt cluster accept-loss` has yet to merge; repeat the "
+          "server {} has {} copies that `kobalt cluster accept-loss` has yet to merge; run the "
           "command unless it is running",
           server_id, count));
     }

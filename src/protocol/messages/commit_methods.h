@@ -10,6 +10,12 @@ namespace kobalt {
 /// for which they can run without archiving.
 inline constexpr std::uint32_t kCounterGap = 1 << 20;
 
+/// Returns whether a recovery lies between two epochs. It may have started from a lower epoch than
+/// `earlier_epoch`.
+constexpr bool spans_recovery(std::uint64_t earlier_epoch, std::uint64_t later_epoch) {
+  return later_epoch > earlier_epoch + (kCounterGap / 2);
+}
+
 /// A long poll of the leading monitor, which every server keeps open, registered or not. Fails with
 /// kConflict if none of the server's disks counts in the commit quorum.
 inline constexpr Method<proto::CommitReport, proto::CommitOrder> kPollCommits{180};

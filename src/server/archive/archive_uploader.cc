@@ -47,20 +47,9 @@ proto::OfferArchiveRequest ArchiveUploader::build_offer(const DiskList& open_dis
   *offer.mutable_known_state() = get_known_state(view_, open_disks);
   *offer.mutable_report() = build_commit_report(server_id_, view_, open_disks);
   offer.set_size_bytes(find_archive_disk(open_disks).get_record().archive().size_bytes());
-  for (const Disk* disk : open_disks) {
-    for (const proto::IncarnationEntry& entry : disk->get_record().incarnations()) {
-      offer.set_incarnation(
-          std::max(offer.incarnation(), entry.incarnation() - (entry.is_registered() ? 0 : 1)));
-    }
-  }
-  for (const Disk* disk : open_disks) {
-    proto::DiskState state = disk->build_state();
-    state.set_log_position(0);
-    if (std::ranges::count(disk->get_record().incarnations(), offer.incarnation(),
-                           &proto::IncarnationEntry::incarnation) > 0) {
-      *offer.add_disks() = state;
-    }
-  }
+  const proto::Registration registration = derive_registration(open_disks);
+  offer.set_incarnation(registration.incarnation());
+  *offer.mutable_disks() = registration.disks();
   const std::vector<proto::GenerationEntry> deletions = list_recent_deletions(view_);
   offer.mutable_deletions()->Add(deletions.begin(), deletions.end());
   for (const Disk* disk : open_disks) {

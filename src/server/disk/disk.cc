@@ -185,4 +185,23 @@ DiskList select_open_disks(const DiskList& disks) {
                       [](const Disk* disk) { return disk->get_status() == DiskStatus::kOpen; });
 }
 
+proto::Registration derive_registration(const DiskList& open_disks) {
+  proto::Registration registration;
+  for (const Disk* disk : open_disks) {
+    for (const proto::IncarnationEntry& entry : disk->get_record().incarnations()) {
+      registration.set_incarnation(std::max(registration.incarnation(),
+                                            entry.incarnation() - (entry.is_registered() ? 0 : 1)));
+    }
+  }
+  for (const Disk* disk : open_disks) {
+    proto::DiskState state = disk->build_state();
+    state.set_log_position(0);
+    if (std::ranges::count(disk->get_record().incarnations(), registration.incarnation(),
+                           &proto::IncarnationEntry::incarnation) > 0) {
+      *registration.add_disks() = state;
+    }
+  }
+  return registration;
+}
+
 }  // namespace kobalt

@@ -209,4 +209,7 @@ DiskList select_disks(const DiskList& disks, Predicate predicate) {
 
 DiskList select_open_disks(const DiskList& disks);
 
+/// Returns the last incarnation that the records show as registered, with its disks at position 0.
+proto::Registration derive_registration(const DiskList& open_disks);
+
 }  // namespace kobalt

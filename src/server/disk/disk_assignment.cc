@@ -236,6 +236,14 @@ bool DiskAssignment::is_failed(PartitionId partition_id) const {
                             partition_id);
 }
 
+void DiskAssignment::mark_failures(std::span<const PartitionId> partition_ids) {
+  for (const PartitionId partition_id : partition_ids) {
+    set_partition(*edit_record(*find_disk(partition_id)).mutable_failed_partitions(), partition_id,
+                  true);
+  }
+  save_records();
+}
+
 void DiskAssignment::clear_failure(PartitionId partition_id) {
   set_partition(*edit_record(*find_disk(partition_id)).mutable_failed_partitions(), partition_id,
                 false);

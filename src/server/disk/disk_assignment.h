@@ -57,8 +57,9 @@ class DiskAssignment {
   /// Starts to delete the copies, except those that are being moved or deleted.
   void delete_copies(std::span<const PartitionId> partition_ids);
 
-  /// A failed copy may lack writes that the server acknowledged. Both require a disk that serves.
+  /// A failed copy may lack writes that the server acknowledged. All require a disk that serves.
   [[nodiscard]] bool is_failed(PartitionId partition_id) const;
+  void mark_failures(std::span<const PartitionId> partition_ids);
   void clear_failure(PartitionId partition_id);
 
   /// Whether every change so far is durable.

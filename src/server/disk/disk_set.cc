@@ -414,8 +414,22 @@ bool DiskSet::needs_registration() const {
          std::ranges::any_of(disks_, is_waiting);
 }
 
+void DiskSet::restore_lost_registration() {
+  const DiskList listed = select_disks(disks_, [&](const Disk* disk) { return is_listed(*disk); });
+  // A disk that the registration omitted would be erased when it opens.
+  if (const proto::Registration last = derive_registration(select_open_disks(listed));
+      last.disks_size() == std::ssize(listed)) {
+    registration_.MergeFrom(last);
+  }
+}
+
 void DiskSet::set_registration(proto::Registration registration) {
   registration_ = std::move(registration);
+  if (registration_.may_be_lost() &&
+      std::ranges::any_of(select_open_disks(disks_),
+                          [](const Disk* disk) { return disk->get_record().is_finalized(); })) {
+    restore_lost_registration();
+  }
   has_registration_ = true;
   learn_paths(registration_.disk_paths());
   for (Disk* disk : select_open_disks(disks_)) {

@@ -82,6 +82,8 @@ class DiskSet {
   void finish_registration(const proto::RegisterServerRequest& request);
 
  private:
+  /// Continues from the registration on the disks, if every listed disk is open and belongs to it.
+  void restore_lost_registration();
   Disk& find_or_add_disk(const std::string& path);
   [[nodiscard]] const proto::DiskState* find_registered(std::uint64_t disk_id) const;
   [[nodiscard]] const Disk* find_device(std::uint64_t disk_id) const;
