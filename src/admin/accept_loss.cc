@@ -72,22 +72,32 @@ Result<proto::AcceptLossReply> send_loss_requests(Session& session,
   return session.call_monitor(kAcceptLoss, request);
 }
 
-}  // namespace
-
-Result<proto::AcceptLossReply> accept_loss(Session& session, const AcceptLossOptions& options) {
-  // Servers whose disks have all failed are no commit quorum, and could not even register.
-  if (options.is_confirmed) {
-    if (const Result<void> overridden = override_commit_quorum(session); !overridden) {
-      return forward_error(overridden);
-    }
-  }
-  Result<proto::AcceptLossReply> reply = retry_on_conflict([&] {
+Result<proto::AcceptLossReply> send_when_quiescent(Session& session,
+                                                   const AcceptLossOptions& options) {
+  return retry_on_conflict([&] {
     const Result<proto::AcceptLossReply> quiescent =
         wait_until_quiescent(session, options.is_confirmed ? kStartTimeout : kReportTimeout);
     const bool may_report =
         !options.is_confirmed && get_error_code(quiescent) == ErrorCode::kTimeout;
     return quiescent || may_report ? send_loss_requests(session, options) : quiescent;
   });
+}
+
+}  // namespace
+
+Result<proto::AcceptLossReply> accept_loss(Session& session, const AcceptLossOptions& options) {
+  // Servers whose disks have all failed are no commit quorum, and could not even register.
+  if (options.is_confirmed) {
+    if (const Result<bool> overridden = override_commit_quorum(session); !overridden) {
+      return forward_error(overridden);
+    }
+  }
+  Result<proto::AcceptLossReply> reply = send_when_quiescent(session, options);
+  // The leader can know that servers are down before it knows that the commit quorum is lost.
+  if (options.is_confirmed && !reply && is_transient_error(reply.error()) &&
+      override_commit_quorum(session).value_or(false)) {
+    reply = send_when_quiescent(session, options);
+  }
   if (!reply) {
     return forward_error(reply);
   }

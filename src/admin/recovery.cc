@@ -46,7 +46,7 @@ Result<proto::RecoverClusterReply> recover_cluster(Session& session,
   return result.map([&] { return outcome; });
 }
 
-Result<void> override_commit_quorum(Session& session) {
+Result<bool> override_commit_quorum(Session& session) {
   constexpr Duration kRegistrationDelay = std::chrono::seconds(5);
   proto::RecoverClusterRequest request;
   return retry_on_conflict([&]() -> Result<bool> {
@@ -66,6 +66,7 @@ Result<void> override_commit_quorum(Session& session) {
         if (was_overridden) {
           std::this_thread::sleep_for(kRegistrationDelay);
         }
+        return was_overridden;
       });
 }
 

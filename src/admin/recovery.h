@@ -14,7 +14,8 @@ struct RecoverOptions {
 Result<proto::RecoverClusterReply> recover_cluster(Session& session, const RecoverOptions& options);
 
 /// If there is no commit quorum, makes the servers that report the voters, and gives those that
-/// waited time to register. Changes that only the other servers know of are lost.
-Result<void> override_commit_quorum(Session& session);
+/// waited time to register. Changes that only the other servers know of are lost. Returns
+/// whether that was necessary.
+Result<bool> override_commit_quorum(Session& session);
 
 }  // namespace kobalt

@@ -126,3 +126,15 @@ def test_single_replica_is_copied_to_a_second_host(start_cluster, start_load, is
     load.verify_volume()
     cluster.start_processes(*cluster.get_names("server"))
     cluster.check_replicas_identical()
+
+
+def test_loss_is_accepted_right_after_the_commit_quorum_ends(start_cluster, start_load):
+    cluster = start_cluster(servers=3, disks=1, partitions=16)
+    load = start_load(cluster.create_and_attach_volume(VOLUME_BYTES))
+    load.stop_workers()
+    cluster.wait_until_healthy()
+    # A stopped server is down at once, and counts in the commit quorum for up to 3 s more.
+    cluster.stop_processes("server-2", "server-3")
+    wait_until(lambda: cluster.get_status()["up_server_count"] == 1, "two servers are down")
+    assert accept_loss(cluster)["emptied_partition_count"] == 0
+    load.verify_volume()
