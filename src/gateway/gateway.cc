@@ -40,6 +40,20 @@ void resume_unless_exported(const proto::VolumeInfo& target, ExportTable& export
   }
 }
 
+/// An attach must be checked against the export of the gateway's previous run, if there is one.
+void resume_and_attach(const proto::VolumeInfo& target, const proto::AttachExportRequest& request,
+                       ExportTable& exports, ExportCallback callback) {
+  resume_unless_exported(target, exports,
+                         [&exports, target, request, callback = std::move(callback)](
+                             const Result<proto::ExportInfo>& resumed) mutable {
+                           if (resumed || resumed.error().code == ErrorCode::kNotFound) {
+                             exports.attach_export(target, request, std::move(callback));
+                           } else {
+                             callback(resumed);
+                           }
+                         });
+}
+
 /// The monitors list this gateway as the holder of a volume that it does not export, if the reply
 /// to an attach was lost.
 void resume_and_detach(const proto::VolumeInfo& target, std::uint64_t start_sequence,
@@ -224,6 +238,12 @@ void Gateway::remove_if_deleted(const ExportKey& key, const std::string& name,
 
 void Gateway::attach_target(const proto::VolumeInfo& target,
                             const proto::AttachExportRequest& request, ExportCallback callback) {
+  if (!restorer_.is_complete() && request.mode() != proto::ATTACH_FORCE) {
+    dispatcher_.run_operation(get_export_key(target),
+                              std::bind_front(resume_and_attach, target, request),
+                              std::move(callback));
+    return;
+  }
   dispatcher_.run_operation(
       get_export_key(target),
       [target, request](ExportTable& exports, ExportCallback completion) {

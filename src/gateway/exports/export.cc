@@ -92,6 +92,7 @@ bool Export::commit_admission(const Result<void>& admission) {
   if (!admitted) {
     spdlog::warn("volume {}: refusing a client: {}", state_.name(), admitted.error().message);
   }
+  is_unclaimed_ = is_unclaimed_ && !admitted;
   return admitted.has_value();
 }
 

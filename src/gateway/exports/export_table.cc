@@ -31,7 +31,10 @@ Result<void> check_compatible(const Export& serving, const proto::AttachExportRe
   const bool is_exclusive =
       request.mode() == proto::ATTACH_EXCLUSIVE && !state.has_snapshot_layer();
   const bool has_protocol = request.protocol() == state.record().protocol();
-  if (is_exclusive ? request.may_exist() && has_protocol &&
+  // The leader sends a command again to a gateway that has restarted.
+  const bool is_repeated =
+      request.attach_token() != 0 && request.attach_token() == state.record().attach_token();
+  if (is_exclusive ? (request.may_exist() || is_repeated) && has_protocol &&
                          request.tcp_address() == state.record().tcp_address()
                    : has_protocol || !request.has_protocol()) {
     return {};
@@ -94,7 +97,9 @@ Result<void> ExportTable::validate_attach(const Attach& attach, bool is_resumed)
                       options_.identity.name());
   }
   const Export* serving = find_serving_export(attach.key);
-  Result<void> validity = serving != nullptr && is_resumed
+  const bool is_unclaimed =
+      serving != nullptr && serving->is_unclaimed() && attach.target.standby().empty();
+  Result<void> validity = serving != nullptr && is_resumed && !is_unclaimed
                               ? check_compatible(*serving, request, options_.identity.name())
                               : Result<void>();
   const auto present = exports_.find(attach.key);
@@ -232,8 +237,12 @@ Result<proto::ExportInfo> ExportTable::serve_export(Attach& attach, proto::Local
     return make_error(ErrorCode::kUnavailable, "the gateway is stopping");
   }
   Export* entry = find_serving_export(attach.key);
-  const bool is_new =
-      entry == nullptr || attach.volume != nullptr || !is_same_session(entry->get_state(), state);
+  const bool is_new = entry == nullptr || attach.volume != nullptr ||
+                      !is_same_session(entry->get_state(), state) ||
+                      entry->get_state().record().protocol() != state.record().protocol();
+  // Only a record that began with its session tells whether the export was open before.
+  const bool is_unclaimed = is_new && attach.request.mode() == proto::ATTACH_RESUME &&
+                            !was_opened && state.record().first_session_id() != 0;
   if (!is_new) {
     entry->update_state(std::move(state));
     entry->set_provisional(false);
@@ -252,6 +261,7 @@ Result<proto::ExportInfo> ExportTable::serve_export(Attach& attach, proto::Local
                                                               std::move(state), std::move(volume)))
                 .first->second.get();
   }
+  entry->set_unclaimed(is_unclaimed);
   if (const Result<void> started = entry->start_serving(); !started) {
     if (is_new) {
       exports_.erase(attach.key);
