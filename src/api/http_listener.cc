@@ -28,6 +28,7 @@ using boost::system::error_code;
 
 /// After a failed accept, which usually means that the process has no free descriptor.
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+constexpr unsigned kHttp11Version = 11;
 
 /// Returns nothing if `error` is that of the connection, not of the request's syntax.
 std::optional<HttpResponse> describe_parse_error(const error_code& error) {
@@ -137,6 +138,27 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
     start_timeout();
     parser_.emplace().header_limit(kMaxHeaderBytes);
     parser_->body_limit(kMaxBodyBytes);
+    Completion completion = bind_step(&Connection::handle_header);
+    tls_stream_ ? http::async_read_header(*tls_stream_, input_, *parser_, std::move(completion))
+                : http::async_read_header(socket_, input_, *parser_, std::move(completion));
+  }
+
+  /// A client that sends `Expect: 100-continue` waits for an interim response before the body.
+  void handle_header(const error_code& error) {
+    if (error || parser_->is_done() || parser_->get().version() < kHttp11Version ||
+        !boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
+      read_body(error);
+      return;
+    }
+    response_ = {http::status::continue_, kHttp11Version};
+    write_response(bind_step(&Connection::read_body));
+  }
+
+  void read_body(const error_code& error) {
+    if (error || parser_->is_done()) {
+      handle_request(error);
+      return;
+    }
     Completion completion = bind_step(&Connection::handle_request);
     tls_stream_ ? http::async_read(*tls_stream_, input_, *parser_, std::move(completion))
                 : http::async_read(socket_, input_, *parser_, std::move(completion));
@@ -184,7 +206,10 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
       response_.body() = std::move(response.body);
     }
     start_timeout();
-    Completion completion = bind_step(&Connection::finish_response);
+    write_response(bind_step(&Connection::finish_response));
+  }
+
+  void write_response(Completion completion) {
     tls_stream_ ? http::async_write(*tls_stream_, response_, std::move(completion))
                 : http::async_write(socket_, response_, std::move(completion));
   }

@@ -9,6 +9,7 @@ import ssl
 from pathlib import Path
 
 import jsonschema
+import pytest
 from api_client import DESCRIPTION, DESCRIPTION_TEXT, ApiClient
 from dev_cluster import MIB, TIMEOUT_SECONDS, wait_until
 from verified_load import NEW_BLOCK, connect_nbd, read_range, write_range
@@ -135,6 +136,20 @@ def test_last_response_of_a_connection_ends_with_close_notify(start_cluster):
         connection.sendall(b"GET /v1/status HTTP/1.1\r\nConnection: close\r\n\r\n")
         while connection.recv(MIB):
             pass
+
+
+@pytest.mark.parametrize("has_tls", [False, True], ids=["plain", "tls"])
+def test_client_that_expects_100_continue_is_told_to_send_its_body(start_cluster, has_tls):
+    api = ApiClient(start_cluster(servers=3, tls=has_tls))
+    body = json.dumps({"name": "disk", "size_bytes": MIB}).encode()
+    headers = {"Expect": "100-continue", "Content-Length": len(body)}
+    with contextlib.closing(api.start_request("POST", "/v1/volumes", None, headers)) as connection:
+        expected = b"HTTP/1.1 100 Continue\r\n\r\n"
+        with connection.sock.makefile("rb") as reader:
+            assert reader.read(len(expected)) == expected
+        connection.send(body)
+        assert connection.getresponse().status == 201
+    assert api.run_refused("POST", "/v1/volumes", None, headers | {"Content-Length": MIB})[0] == 413
 
 
 def test_lists_are_paged_and_invalid_requests_name_their_cause(start_cluster):
