@@ -11,6 +11,8 @@ namespace kobalt {
 namespace {
 
 constexpr std::uint64_t kPieceBytes = kMiB;
+/// A server closes a removed disk shortly after it has stopped reporting it.
+constexpr Duration kLockTimeout = std::chrono::seconds(5);
 
 /// That the monitors do not list a disk proves nothing: blank servers can form a new cluster in an
 /// erased etcd.
@@ -146,7 +148,8 @@ Result<std::uint64_t> erase_disk(FrontEnd& front_end, const std::string& config_
     return forward_error(loop);
   }
   // The lock keeps a server from starting to use the disk after the check.
-  const Result<std::unique_ptr<BlockDevice>> device = open_block_device(**loop, options.path);
+  const Result<std::unique_ptr<BlockDevice>> device =
+      open_block_device(**loop, options.path, kLockTimeout);
   if (!device) {
     return device.error().code == ErrorCode::kFailedPrecondition
                ? make_error(ErrorCode::kInUse, "{}; `kobalt disk remove` makes a server release it",

@@ -1,9 +1,11 @@
 """Adding, growing, draining, removing and erasing disks, by command and automatically."""
 
+import fcntl
 import os
+import subprocess
 
 import pytest
-from dev_cluster import MIB, wait_until
+from dev_cluster import MIB, TIMEOUT_SECONDS, wait_until
 from disk_steps import cover_first_disks, create_blank_disk, list_disks, wait_for_disk_state
 from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, write_range
 
@@ -40,6 +42,16 @@ def test_added_and_grown_disks_take_their_share(start_cluster, start_load):
     load.verify_volume()
 
 
+def test_erase_waits_until_the_disk_is_unlocked(unstarted_cluster, tmp_path):
+    path = create_blank_disk(tmp_path / "disk", DISK_BYTES)
+    with path.open("r+b") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        erasure = unstarted_cluster.start_kobalt("disk", "erase", path)
+        with pytest.raises(subprocess.TimeoutExpired):
+            erasure.wait(0.5)
+    assert erasure.wait(TIMEOUT_SECONDS) == 0
+
+
 @pytest.mark.parametrize("server_count", [3, 5])
 def test_disk_is_drained_removed_and_erased(start_cluster, start_load, server_count):
     cluster = start_cluster(servers=server_count, disk_size=DISK_BYTES, partitions=256)
@@ -56,9 +68,7 @@ def test_disk_is_drained_removed_and_erased(start_cluster, start_load, server_co
     cluster.run_kobalt("disk", "remove", disk_id)
     cluster.wait_until_healthy()
     assert path not in list_disks(cluster)
-    wait_until(
-        lambda: not cluster.run_kobalt("disk", "erase", path, check=False).returncode, "erase"
-    )
+    cluster.run_kobalt("disk", "erase", path)
     cluster.stop_processes("server-1")
     cluster.start_processes("server-1")
     load.finish_and_verify()
