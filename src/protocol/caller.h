@@ -13,7 +13,7 @@ struct Caller {
   PeerRole role = PeerRole::kAdmin;
   /// Formatted with {:016x}, it equals the `id` in the credential's file.
   std::uint64_t credential_id = 0;
-  /// The key version that authenticated the connection.
+  /// The newest key version in the sender's handshake. The connection may use an older one.
   std::uint32_t key_version = 0;
   /// The older of the two ends' releases.
   Release release = Release::kCurrent;

@@ -41,7 +41,8 @@ std::unique_ptr<Stream> CredentialAuthenticator::secure_inbound_stream(
           return make_error(ErrorCode::kPermissionDenied,
                             "a gateway with a client credential refuses the role gateway");
         }
-        caller_handler({keys.peer_role, convert_to_number(keys.peer_id), keys.key_version});
+        caller_handler(
+            {keys.peer_role, convert_to_number(keys.peer_id), keys.peer_newest_key_version});
         return {};
       });
 }

@@ -51,6 +51,7 @@ Result<SessionKeys> derive_session_keys(const Credential& credential, Connection
   return SessionKeys{.peer_role = peer_role,
                      .peer_id = peer_id,
                      .key_version = version,
+                     .peer_newest_key_version = newest_version,
                      .own_proof = derive(is_caller ? "caller" : "listener"),
                      .peer_proof = derive(is_caller ? "listener" : "caller"),
                      .tls_key = derive("tls")};

@@ -22,6 +22,7 @@ struct SessionKeys {
   PeerRole peer_role = PeerRole::kClient;
   CredentialId peer_id{};
   KeyVersion key_version = 0;
+  KeyVersion peer_newest_key_version = 0;
   Secret own_proof{};
   Secret peer_proof{};
   /// Never sent.

@@ -2,14 +2,19 @@
 
 import contextlib
 import json
+import re
 import signal
 import subprocess
+import time
 
 import pytest
-from dev_cluster import BIN_DIRECTORY, MIB, TIMEOUT_SECONDS, get_error, wait_until
+from dev_cluster import BIN_DIRECTORY, MIB, TIMEOUT_SECONDS, get_error, run_command, wait_until
 from test_deployment import Deployment
-from verified_load import VerifiedLoad
+from test_upgrade import previous  # noqa: F401
+from verified_load import VerifiedLoad, wait_for_export
 
+CREDENTIAL_RELOAD_SECONDS = 2
+REJECTED_ANNOUNCEMENT_PATTERN = "others accept it.*replace the older credential"
 MACHINE_ROLES = {"hypervisor": "client"} | {
     f"{role}-{number}": role for role in ("monitor", "server") for number in (1, 2, 3)
 }
@@ -146,12 +151,43 @@ def test_excluded_credential_gets_no_key_and_is_locked_out_only_by_force(fleet):
 
     # This invitation has only a key version that no monitor has.
     fleet.run_admin("credential", "rotate")
-    # The announcement fails if the command reloads its credential first.
+    reload_time = time.monotonic() + CREDENTIAL_RELOAD_SECONDS
     retirement = fleet.run_kobalt("admin", "credential", "retire", "--force", check=False)
-    assert retirement.returncode == 0 or "others accept it" in retirement.stderr
+    if retirement.returncode != 0:
+        # The monitors reject the command once it has reloaded its credential.
+        assert time.monotonic() >= reload_time, retirement.stderr
+        assert re.search(REJECTED_ANNOUNCEMENT_PATTERN, retirement.stderr)
+    assert re.search(REJECTED_ANNOUNCEMENT_PATTERN, fleet.run_refused("credential", "retire"))
     fleet.run_admin("cluster", "invite", "client", invitation)
     error = fleet.run_refused("credential", "install", invitation, machine="hypervisor")
     assert "the monitors reject" in error
+
+
+def test_previous_gateway_may_get_its_key_before_the_monitors(fleet, previous):  # noqa: F811
+    def is_gateway_listed():
+        return "previous release" in fleet.run_admin("credential", "list").stdout
+
+    fleet.load.finish_and_verify()
+    fleet.run_kobalt("hypervisor", "volume", "detach", "disk")
+    fleet.gateway.terminate()
+    fleet.gateway.wait(TIMEOUT_SECONDS)
+    fleet.run_admin("credential", "rotate")
+    invitation = fleet.directory / "new.invitation"
+    fleet.run_admin("cluster", "invite", "client", invitation)
+    fleet.run_kobalt("hypervisor", "credential", "install", invitation)
+    options = ["--config", fleet.directory / "hypervisor/kobalt.toml"]
+    command = [previous.with_name("kobalt-gateway"), *options, "--http-address", "off"]
+    fleet.start_process(command, fleet.directory / "previous-gateway.log")
+    attach = (previous, *options, "volume", "attach", "disk")
+    fleet.load.uri = wait_until(
+        lambda: run_command(*attach, check=False).stdout.strip(), "the gateway has the volume"
+    )
+    wait_until(is_gateway_listed, "the gateway is connected to the leader")
+
+    fleet.run_admin("credential", "distribute")
+    fleet.run_admin("credential", "retire")
+    wait_for_export(fleet.load.uri).shutdown()
+    fleet.load.verify_volume()
 
 
 def test_interrupted_retirement_is_repeated(fleet):
