@@ -9,6 +9,7 @@ import nbd
 import pytest
 from api_client import ApiClient
 from dev_cluster import BLOCK_BYTES, MIB, wait_until
+from test_api_retries import send_half_closed
 from verified_load import VerifiedLoad, connect_nbd, read_range
 
 SERVER_NAMES = ("server-1", "server-2", "server-3", "server-4")
@@ -19,9 +20,15 @@ SIZE_BYTES = 8 * MIB
 MAX_KILL_DELAY_SECONDS = 0.1
 
 
-def run_interrupted(cluster, api, victims, request, **body):
-    """Interrupts a request, and repeats it until it succeeds, and once more. Returns the result."""
+def run_interrupted(cluster, api, victims, request, commit="first", **body):
+    """Interrupts a request, and repeats it until it succeeds, and once more. Returns the result.
+
+    The "first" commit of most requests records the ids of their targets. With commit="command",
+    an abandoned copy has recorded those, so the interruption hits the command's own commit.
+    """
     arguments = (*request.split(), body or None, {"Idempotency-Key": str(uuid.uuid4())})
+    if commit == "command" and request != "POST /v1/volumes":
+        assert send_half_closed(cluster, api, *arguments) == 503, request
     # A commit needs the servers, so the request stops between etcd and its response.
     cluster.pause_processes(*SERVER_NAMES)
     with contextlib.closing(api.start_request(*arguments)) as connection:
@@ -46,13 +53,14 @@ def run_interrupted(cluster, api, victims, request, **body):
     return result
 
 
+@pytest.mark.parametrize("commit", ["first", "command"])
 @pytest.mark.parametrize("victim", VICTIMS)
-def test_interrupted_operations_leak_no_volume_and_lose_no_data(start_cluster, victim):
+def test_interrupted_operations_leak_no_volume_and_lose_no_data(start_cluster, victim, commit):
     cluster = start_cluster(servers=4, gateways=2, restricted_gateways=True, partitions=256)
     api = ApiClient(cluster)
 
     def run(request, **body):
-        return run_interrupted(cluster, api, VICTIMS[victim], request, **body)
+        return run_interrupted(cluster, api, VICTIMS[victim], request, commit, **body)
 
     def verify_and_write():
         load.verify_volume()
