@@ -76,14 +76,17 @@ void SocketStream::set_receive_paused(bool is_paused) {
   update_events();
 }
 
-bool SocketStream::is_peer_closed() const {
+bool has_peer_closed(int socket) {
   SocketAddress address;
-  ::getsockname(get_descriptor(), reinterpret_cast<sockaddr*>(&address.storage),
-                &address.size_bytes);
+  ::getsockname(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size_bytes);
   // poll always reports POLLHUP, which a Unix socket has once both directions are shut down.
-  pollfd request{.fd = get_descriptor()};
+  pollfd request{.fd = socket};
   request.events = address.is_unix() ? 0 : POLLRDHUP;
-  return state_ == State::kClosed || ::poll(&request, 1, 0) > 0;
+  return ::poll(&request, 1, 0) > 0;
+}
+
+bool SocketStream::is_peer_closed() const {
+  return state_ == State::kClosed || has_peer_closed(get_descriptor());
 }
 
 void SocketStream::handle_events(std::uint32_t events) {

@@ -13,6 +13,9 @@
 
 namespace kobalt {
 
+/// On TCP, but not on a Unix socket, a shutdown of the peer's sending side also counts.
+[[nodiscard]] bool has_peer_closed(int socket);
+
 /// One TCP or Unix connection. It makes at most one receive call and, while the socket has room,
 /// one send call per loop iteration, so that no connection starves the others.
 ///

@@ -353,3 +353,18 @@ def test_tcp_client_that_pauses_with_unread_replies_keeps_its_connection(start_c
     # Longer than the 30 s after which a vanished client's connection is closed.
     time.sleep(40)
     assert is_completed(handle, cookie, TIMEOUT_SECONDS)
+
+
+def test_write_before_a_disconnect_survives_a_gateway_restart(start_cluster):
+    cluster = start_cluster(servers=3)
+    uri = cluster.create_and_attach_volume(MIB)
+    handle = connect_nbd(uri)
+    cluster.stop_processes("gateway-1")
+    data = os.urandom(BLOCK_BYTES)
+    cookie = start_write(handle, 0, data)
+    handle.aio_disconnect(0)
+    # The process that holds the connection polls it every 100 ms.
+    time.sleep(0.5)
+    cluster.start_processes("gateway-1")
+    assert is_completed(handle, cookie, TIMEOUT_SECONDS)
+    assert read_range(connect_nbd(uri), 0, BLOCK_BYTES) == data

@@ -2,7 +2,7 @@
 
 import nbd
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES
-from gateway_support import SECOND_GATEWAY
+from gateway_support import SECOND_GATEWAY, choose_tcp_address
 from known_bug import (
     SMALL_CLUSTER,
     check_symptom_absent,
@@ -11,7 +11,7 @@ from known_bug import (
     poll_until,
     wait_for_request,
 )
-from verified_load import OLD_BLOCK, connect_nbd, read_range, write_range
+from verified_load import OLD_BLOCK, connect_nbd, read_range, start_write, write_range
 
 
 @mark_known_bug("PROMISE-47", is_strict=False)
@@ -39,3 +39,15 @@ def test_flush_of_a_fenced_holder_fails(start_cluster):
     cluster.kill_processes("monitor-1")
     cluster.resume_processes("gateway-1")
     check_symptom_absent(wait_for_request(handle, handle.aio_flush()) != "ok", "the flush succeeds")
+
+
+@mark_known_bug("PROMISE-52", is_strict=False)
+def test_write_before_a_disconnect_over_tcp_survives_a_gateway_restart(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.create_volume("disk", CHUNK_BYTES)
+    handle = connect_nbd(cluster.attach_volume("disk", "--tcp", choose_tcp_address(cluster)))
+    cluster.stop_processes("gateway-1")
+    cookie = start_write(handle, 0, OLD_BLOCK)
+    handle.aio_disconnect(0)
+    cluster.start_processes("gateway-1")
+    check_symptom_absent(wait_for_request(handle, cookie) == "ok", "the write fails")

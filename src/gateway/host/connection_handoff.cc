@@ -13,6 +13,7 @@
 #include "gateway/exports/client_ledger.h"
 #include "io/descriptor_passing.h"
 #include "io/socket_address.h"
+#include "io/socket_stream.h"
 
 namespace kobalt {
 namespace {
@@ -45,8 +46,7 @@ void close_other_descriptors(std::vector<int> kept) {
 }
 
 bool is_closed(const SuspendedConnection& connection) {
-  pollfd request{.fd = connection.socket.get_number(), .events = POLLRDHUP};
-  return ::poll(&request, 1, 0) > 0;
+  return has_peer_closed(connection.socket.get_number());
 }
 
 std::vector<int> list_descriptors(const SuspendedConnection& connection) {
