@@ -137,7 +137,7 @@ void Leader::save_all_positions(ChangeDraft& draft) {
 }
 
 void Leader::edit_map(ChangeDraft& draft) {
-  membership_.update_members(draft);
+  membership_.update_members(draft, loss_acceptance_.is_salvaging());
   disk_policy_.update_disks(draft);
   if (loss_acceptance_.advance_salvage(draft)) {
     has_uncommitted_drop_ = true;

@@ -72,6 +72,32 @@ def test_retained_copy_is_salvaged(start_cluster, start_load):
     cluster.check_replicas_identical()
 
 
+def test_retained_copy_of_a_server_that_is_being_removed_is_salvaged(start_cluster, start_load):
+    cluster = start_cluster(servers=11, disks=1, disk_size="64M", partitions=64)
+    load = start_load(cluster.create_and_attach_volume(CHUNK_BYTES))
+    load.stop_workers()
+    cluster.wait_until_healthy()
+    removed_id, *_ = replica_ids = cluster.query_json("map", "locate", "disk", 0)["replicas"]
+    rows = [row for row in cluster.query_json("map", "show")["partitions"] if removed_id in row]
+    peer_id = min(set().union(*rows) - set(replica_ids))
+    removed = f"server-{removed_id}"
+
+    def wait_for_up_servers(count):
+        wait_until(lambda: cluster.get_status().get("up_server_count") == count, f"{count} are up")
+
+    # The partitions that the two share stall, which keeps the removed server in the map.
+    cluster.kill_processes(removed, f"server-{peer_id}")
+    wait_for_up_servers(9)
+    cluster.run_kobalt("server", "remove", removed_id)
+    wait_until(lambda: removed not in cluster.locate_replicas(0), "the chunk has moved")
+    cluster.kill_processes(*cluster.locate_replicas(0))
+    wait_for_up_servers(6)
+    cluster.try_start_processes(removed, "--timeout", "3s")
+    wait_for_up_servers(7)
+    accept_loss(cluster)
+    load.verify_volume()
+
+
 def test_move_target_with_newer_writes_is_merged(start_cluster, start_load):
     cluster = start_cluster(servers=5, disks=1, partitions=1, server_argument="--throttle-disks")
     load = start_load(cluster.create_and_attach_volume(VOLUME_BYTES))

@@ -144,8 +144,6 @@ LossAcceptance::Holders LossAcceptance::find_holders(
   Holders holders;
   const auto add_holder = [&](ServerId server_id, bool is_old_copy) {
     if (std::ranges::count(holders.servers, server_id) == 0 && tracker_.is_up(server_id) &&
-        (row.has_member(server_id) ||
-         state_.get_servers().at(server_id).membership() != proto::MEMBERSHIP_REMOVING) &&
         tracker_.get_view(server_id).heartbeat.has_disk_heartbeat() &&
         !(is_old_copy && is_mutated("salvage_ignores_old_copies"))) {
       holders.servers.push_back(server_id);

@@ -59,14 +59,14 @@ proto::ServerRecord& record_command(ChangeDraft& draft, ServerId server_id) {
 MembershipPolicy::MembershipPolicy(ServerTracker& tracker, const MonitorOptions& options)
     : tracker_(tracker), options_(options) {}
 
-void MembershipPolicy::update_members(ChangeDraft& draft) {
+void MembershipPolicy::update_members(ChangeDraft& draft, bool is_salvaging) {
   replace_lost_servers(draft);
   evacuate_unreachable_servers(draft);
   const ClusterState& state = draft.get_state();
   for (const auto& [server_id, entry] : state.get_map().servers) {
     const proto::ServerRecord& record = state.get_servers().at(server_id);
     const bool is_removing = record.membership() == proto::MEMBERSHIP_REMOVING;
-    if (is_removing && state.get_partition_count(server_id) == 0) {
+    if (is_removing && !is_salvaging && state.get_partition_count(server_id) == 0) {
       spdlog::info("server {} leaves the map", server_id);
       draft.edit_record(server_id).set_is_removed(true);
       draft.remove_entry(server_id);

@@ -20,8 +20,9 @@ class MembershipPolicy {
   /// The references outlive the policy.
   MembershipPolicy(ServerTracker& tracker, const MonitorOptions& options);
 
-  /// Requires a draft that has not edited the map.
-  void update_members(ChangeDraft& draft);
+  /// Requires a draft that has not edited the map. While `is_salvaging`, no server leaves the map,
+  /// because the salvage may put its retained copies back into rows.
+  void update_members(ChangeDraft& draft, bool is_salvaging = false);
 
   /// Says why lost servers are not being replaced, or is empty.
   [[nodiscard]] const std::string& get_refusal_reason() const { return refusal_reason_; }

@@ -172,6 +172,15 @@ TEST_F(MembershipPolicyTest, MaintenanceAppliesDuringRemoval) {
   EXPECT_TRUE(is_replaced(1));
 }
 
+TEST_F(MembershipPolicyTest, RemovedServerStaysInMapDuringSalvage) {
+  remove_replica();
+  set_row({.replicas = {4, 2, 3}});
+  commit_edit([&](ChangeDraft& draft) { policy.update_members(draft, /*is_salvaging=*/true); });
+  EXPECT_TRUE(state.get_map().servers.contains(1));
+  run_policy(1s);
+  EXPECT_FALSE(state.get_map().servers.contains(1));
+}
+
 TEST_F(MembershipPolicyTest, ServerThatDiedJustBeforeRemovalIsReplacedOnceDown) {
   remove_replica();
   run_policy(options.failure_timeout, {1});
