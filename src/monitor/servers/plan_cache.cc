@@ -16,6 +16,8 @@ namespace {
 constexpr double kMinPlannedFillFraction = 0.8;
 /// A server that is this full gives up the replicas that it has not filled yet.
 constexpr double kOverfullFraction = 0.87;
+/// No move advances while the planner runs, and an overfull server may miss writes all the time.
+constexpr Duration kOverfullPlanInterval = std::chrono::seconds(5);
 constexpr double kMarginStandardDeviations = 3;
 
 /// Returns the number of replicas of each server that has reached its limit.
@@ -68,7 +70,7 @@ const Assignment* PlanCache::get_assignment() {
     return nullptr;
   }
   Inputs inputs = collect_inputs();
-  if (inputs_ == inputs && !has_limit_risen()) {
+  if (inputs_ == inputs && !has_limit_risen() && !is_overfull_plan_due(inputs)) {
     return &assignment_;
   }
   start_planner(std::move(inputs));
@@ -191,6 +193,17 @@ bool PlanCache::has_limit_risen() const {
   });
 }
 
+bool PlanCache::is_overfull_plan_due(const Inputs& inputs) const {
+  const auto has_unvacated_copy = [this](const auto& server) {
+    return is_overfull(server.first) &&
+           std::ranges::any_of(tracker_.get_view(server.first).copy_states, [&](const auto& copy) {
+             return !vacated_replicas_.contains({server.first, copy.first});
+           });
+  };
+  return loop_.get_time() >= plan_end_time_ + kOverfullPlanInterval &&
+         std::ranges::any_of(inputs.vacating_servers, has_unvacated_copy);
+}
+
 void PlanCache::start_planner(Inputs inputs) {
   auto assignment = std::make_shared<Assignment>();
   assignment->reserve(state_.get_map().rows.size());
@@ -200,6 +213,7 @@ void PlanCache::start_planner(Inputs inputs) {
   is_planning_ = true;
   inputs_ = inputs;
   const PlanConstraints constraints = build_constraints(*inputs_);
+  vacated_replicas_ = constraints.vacated_replicas;
   for (const auto& [server_id, limit] : constraints.replica_limits) {
     planned_room_bytes_[server_id] = compute_planned_room(tracker_.get_usable_space(server_id));
   }
@@ -210,6 +224,7 @@ void PlanCache::start_planner(Inputs inputs) {
       lifetime_.guard([this, assignment, limits = constraints.replica_limits] {
         assignment_ = std::move(*assignment);
         limited_servers_ = find_limited_servers(assignment_, limits);
+        plan_end_time_ = loop_.get_time();
         is_planning_ = false;
       }));
 }

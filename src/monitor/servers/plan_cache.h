@@ -58,6 +58,8 @@ class PlanCache {
   [[nodiscard]] bool has_outdated_report(ServerId server_id) const;
   /// Returns whether one of `limited_servers_` has received its replicas and has room for more.
   [[nodiscard]] bool has_limit_risen() const;
+  /// Returns whether an overfull server has an incomplete copy that the plan has not considered.
+  [[nodiscard]] bool is_overfull_plan_due(const Inputs& inputs) const;
   void start_planner(Inputs inputs);
 
   EventLoop& loop_;
@@ -71,6 +73,9 @@ class PlanCache {
   absl::btree_map<ServerId, std::uint32_t> limited_servers_;
   /// The room from which each server's latest limit was computed.
   absl::btree_map<ServerId, double> planned_room_bytes_;
+  /// Those of the constraints of `assignment_`, or of the running planner.
+  absl::btree_set<ReplicaKey> vacated_replicas_;
+  TimePoint plan_end_time_;
   bool is_planning_ = false;
   Lifetime lifetime_;
 };

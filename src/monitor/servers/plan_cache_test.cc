@@ -104,5 +104,17 @@ TEST_F(ReplicaLimitTest, FreedSpaceRaisesLimitWhileAReplicaIsIncomplete) {
   EXPECT_GT(count_planned_replicas(), first_planned_count);
 }
 
+TEST_F(ReplicaLimitTest, OverfullServerGivesUpCopyThatBecomesIncompleteLater) {
+  for (const PartitionId partition_id : {1, 3}) {
+    proto::HeartbeatRequest heartbeat = make_heartbeat(4);
+    heartbeat.mutable_disks(0)->set_used_bytes(92 * kMiB);
+    heartbeat.mutable_report()->add_incomplete(partition_id);
+    tracker.record_heartbeat(heartbeat);
+    scheduler.run_for(std::chrono::seconds(5));
+    count_planned_replicas();
+    EXPECT_FALSE(cache.get_assignment()->at(partition_id).contains(4));
+  }
+}
+
 }  // namespace
 }  // namespace kobalt
