@@ -5,7 +5,7 @@ import os
 import subprocess
 
 import pytest
-from dev_cluster import MIB, TIMEOUT_SECONDS, wait_until
+from dev_cluster import CHUNK_BYTES, MIB, TIMEOUT_SECONDS, wait_until
 from disk_steps import cover_first_disks, create_blank_disk, list_disks, wait_for_disk_state
 from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, write_range
 
@@ -193,3 +193,20 @@ def test_servers_are_drained_together_or_not_at_all(start_cluster):
     assert len(cluster.query_json("server", "drain", "--rack", rack)["ids"]) == 2
     cluster.wait_until_healthy()
     assert len(cluster.get_replica_names()) == 6
+
+
+def test_disk_drain_is_refused_if_a_server_drain_needs_its_space(start_cluster):
+    cluster = start_cluster(
+        servers=4, disks=2, disk_size="64M", partitions=1024, server_argument="--throttle-disks"
+    )
+    size_bytes = 470 * CHUNK_BYTES
+    handle = connect_nbd(cluster.create_and_attach_volume(size_bytes))
+    for offset in range(0, size_bytes, CHUNK_BYTES):
+        write_range(handle, offset, OLD_BLOCK * 32)
+    cluster.wait_until_healthy()
+    paths = cluster.get_disk_paths("server-4")
+    for path in paths:
+        path.with_suffix(".throttle").write_text(str(MIB // 2))
+    disk_id = list_disks(cluster)[paths[0]]["id"]
+    cluster.run_kobalt("server", "drain", 3)
+    assert "add a disk first" in cluster.run_refused("disk", "drain", disk_id)

@@ -241,14 +241,17 @@ Result<void> DiskPolicy::validate_drain(const ChangeDraft& draft, ServerId serve
       }
     }
   }
-  const SpaceUsage own_host = hosts.at(state_.get_map().servers.at(server_id).host);
+  SpaceUsage own_host = hosts.at(state_.get_map().servers.at(server_id).host);
   absl::erase_if(hosts, [](const auto& host) { return host.second.capacity_bytes == 0; });
   if (hosts.size() < kReplicaCount) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "only {} hosts would remain for {} replicas; add a disk or a server",
                       hosts.size(), kReplicaCount);
   }
-  // Each of three hosts holds every partition, so none can take over another's.
+  // Each of three hosts holds every partition, so none can take over another's. A host may
+  // still be receiving its copy from a server that leaves.
+  own_host.used_bytes =
+      std::max<std::uint64_t>(own_host.used_bytes, total.used_bytes / kReplicaCount);
   const SpaceUsage& space =
       hosts.size() == kReplicaCount && own_host.capacity_bytes > 0 ? own_host : total;
   if (space.is_fuller_than(max_fill)) {
