@@ -104,3 +104,36 @@ def test_block_status_after_a_crash_stores_nothing_for_empty_chunks(start_cluste
     with run_process("nbdinfo", "--map", "--totals", uri):
         has_grown = poll_until(lambda: get_used_bytes() > max_used_bytes, 60)
     check_symptom_absent(not has_grown, "the block status of an empty volume takes space")
+
+
+@mark_known_bug("HANG-77", is_strict=False)
+def test_server_with_two_disks_catches_up_on_a_full_cluster(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"disks": 2, "partitions": 1024})
+    size_bytes = 256 * CHUNK_BYTES
+    shared_bytes = 16 * BLOCK_BYTES
+    handle = create_written_volume(cluster, size_bytes, written_bytes=shared_bytes)
+    cluster.run_kobalt("snapshot", "create", "disk@base")
+    cluster.wait_until_healthy()
+    cluster.stop_processes("server-3")
+
+    def repeat_until_refused(start_request, offsets_in_chunk):
+        """Ends at the first offset that fails with ENOSPC in every chunk."""
+        for first_offset in offsets_in_chunk:
+            offsets = range(first_offset, size_bytes, CHUNK_BYTES)
+            cookies = [start_request(offset) for offset in offsets]
+            outcomes = {wait_for_request(handle, cookie, TIMEOUT_SECONDS) for cookie in cookies}
+            assert outcomes <= {"ok", "ENOSPC"}
+            if outcomes == {"ENOSPC"}:
+                return
+
+    fill_cluster(cluster)
+    repeat_until_refused(
+        lambda offset: start_write(handle, offset, NEW_BLOCK * 16),
+        range(shared_bytes, CHUNK_BYTES, 16 * BLOCK_BYTES),
+    )
+    repeat_until_refused(
+        lambda offset: handle.aio_trim(512, offset), range(0, shared_bytes, BLOCK_BYTES)
+    )
+    cluster.start_processes("server-3")
+    process = cluster.run_kobalt("wait", "--healthy", "--timeout=30s", check=False)
+    check_symptom_absent(process.returncode == 0, "server-3 does not catch up")
