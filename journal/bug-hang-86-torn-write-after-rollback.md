@@ -1,9 +1,9 @@
-# HANG-86: a torn write stalls its chunk after a rollback has discarded it
+# HANG-86: a torn write stalled its chunk after a rollback had discarded it
 
-- **Status.** Open.
 - **Found by** an independent test of snapshots, run by a model.
-- **How it shows.** The chunk waits until the third member returns or is replaced. Repeating the write does not end that.
+- **How it showed.** The chunk waited until the third member returned or was replaced. Repeating the write did not end that.
 - **Cause.** `contains_write` accepts a later version only in the same or a lower layer, even if the torn write's layer is garbage.
-- **Possible fix.** Pass the volume's layer map to `resolve_dropped_writes`. A dropped seal is recorded under layer 0, and must not
-  count as garbage. It has not been tried.
-- **Test.** `test_write_after_a_rollback_replaces_a_torn_write` is expected to fail.
+- **Fix.** `resolve_dropped_writes` takes the volume's layer map, and does not await a write to a garbage layer. The replica is then in
+  the state that storing the write and folding would have left. A dropped seal is recorded under layer 0, which never counts as garbage.
+- **Cost.** One copy of the layer map per attempt.
+- **Tests.** `test_write_after_a_rollback_replaces_a_torn_write` and `LastCommitTest.DroppedWriteIsForgottenOnlyIfItsOwnLayerIsGarbage`.

@@ -148,9 +148,10 @@ class DiskStore {
   [[nodiscard]] virtual std::vector<ListedChunk> list_chunks_with_dropped_writes() const = 0;
   /// Returns the log position of the commit that open_disk has dropped, or 0.
   [[nodiscard]] virtual LogPosition get_dropped_position() const = 0;
-  /// Forgets the chunk's dropped writes if it has them all again, or if `is_unconditional`.
-  virtual void resolve_dropped_writes(const ChunkKey& key, bool is_unconditional,
-                                      Callback<void> callback) = 0;
+  /// Forgets the chunk's dropped writes if it has them all again, or if `is_unconditional`. A write
+  /// to a layer that is garbage in `layer_map` is not needed.
+  virtual void resolve_dropped_writes(const ChunkKey& key, LayerMap layer_map,
+                                      bool is_unconditional, Callback<void> callback) = 0;
 
   /// Ends the damage of a chunk in one atomic commit. Of `layers`, which are in ascending order, it
   /// stores each block of `lost_slots` whose version is higher than the surviving content version,

@@ -127,10 +127,11 @@ class LoggedDiskStore final : public DiskStore {
     return chunks;
   }
 
-  void resolve_dropped_writes(const ChunkKey& key, bool is_unconditional,
+  void resolve_dropped_writes(const ChunkKey& key, LayerMap layer_map, bool is_unconditional,
                               Callback<void> callback) override {
     if (check_writable(callback)) {
-      get_store().get_writer().resolve_dropped_writes(key, is_unconditional, std::move(callback));
+      get_store().get_writer().resolve_dropped_writes(key, std::move(layer_map), is_unconditional,
+                                                      std::move(callback));
     }
   }
 

@@ -108,3 +108,28 @@ def test_lost_last_commit_waits_for_its_other_holder_after_a_process_crash(start
     assert is_completed(handle, cookie, TIMEOUT_SECONDS)
     assert block == NEW_BLOCK
     cluster.wait_until_healthy()
+
+
+def test_write_after_a_rollback_replaces_a_torn_write(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size=DISK_BYTES, partitions=16)
+    uri = cluster.create_and_attach_volume(CHUNK_BYTES)
+    handle = connect_nbd(uri)
+    write_range(handle, 0, OLD_BLOCK)
+    cluster.run_kobalt("snapshot", "create", "disk@first")
+    cluster.wait_until_healthy()
+    cluster.kill_processes("server-3", "monitor-1")
+    time.sleep(STALL_SECONDS)
+    write_range(handle, 0, NEW_BLOCK)
+    cluster.kill_processes("server-1", "server-2", "gateway-1")
+    damage_last_write(*cluster.get_disk_paths("server-1"))
+    cluster.try_start_processes("monitor-1", "server-1", "server-3", "gateway-1")
+    wait_for_export(uri).shutdown()
+    cluster.run_kobalt("volume", "detach", "disk")
+    cluster.run_kobalt("snapshot", "rollback", "disk@first")
+    handle = connect_nbd(cluster.attach_volume("disk"))
+    assert read_range(handle, 0, BLOCK_BYTES) == OLD_BLOCK
+    later_block = b"l" * BLOCK_BYTES
+    write_range(handle, 0, later_block)
+    cluster.start_processes("server-2")
+    cluster.check_replicas_identical()
+    assert read_range(handle, 0, BLOCK_BYTES) == later_block

@@ -79,7 +79,7 @@ TEST_P(LastCommitTest, DamagedDataIsUnknownOrADroppedWrite) {
     return;
   }
   const auto is_dropped_after_restart = [&] {
-    EXPECT_TRUE(call_store<void>(&DiskStore::resolve_dropped_writes, kKey, false));
+    EXPECT_TRUE(call_store<void>(&DiskStore::resolve_dropped_writes, kKey, LayerMap(), false));
     EXPECT_TRUE(open_disk());
     return get_store().has_dropped_writes(kKey);
   };
@@ -93,6 +93,27 @@ TEST_P(LastCommitTest, DamagedDataIsUnknownOrADroppedWrite) {
   EXPECT_TRUE(is_dropped_after_restart()) << "a snapshot needs the second block";
   ASSERT_TRUE(merge_fragment(kKey, make_fragment(kKey, {1, 1}, 2)));
   EXPECT_FALSE(is_dropped_after_restart());
+}
+
+TEST_P(LastCommitTest, DroppedWriteIsForgottenOnlyIfItsOwnLayerIsGarbage) {
+  current_layer_id = 1;
+  ASSERT_TRUE(write_blocks(kKey, {0, 2}));
+  crash_process();
+  for (const std::uint64_t offset_bytes : find_blocks(
+           [](std::uint64_t, ByteSpan block) { return identify_block(block).has_value(); })) {
+    disk.flip_bit(offset_bytes + 1000);
+    disk.flip_bit(offset_bytes + 2000);
+  }
+  ASSERT_TRUE(open_disk());
+  const auto is_dropped_under_rule = [&](const LayerMap::Rule& rule) {
+    EXPECT_TRUE(
+        call_store<void>(&DiskStore::resolve_dropped_writes, kKey, LayerMap{1, {rule}}, false));
+    return get_store().has_dropped_writes(kKey);
+  };
+  const bool keeps_dropped_writes = GetParam() != DiskFormat::kVersion1;
+  EXPECT_EQ(is_dropped_under_rule({{2, 2}, std::nullopt}), keeps_dropped_writes);
+  EXPECT_EQ(is_dropped_under_rule({{1, 1}, 0}), keeps_dropped_writes);
+  EXPECT_FALSE(is_dropped_under_rule({{1, 1}, std::nullopt}));
 }
 
 TEST_P(LastCommitTest, DamageToRecordsInOneSectorIsNoTornWrite) {

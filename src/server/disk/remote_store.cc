@@ -117,10 +117,11 @@ class RemoteStore final : public DiskStore {
     submit_operation(&DiskStore::restore_slots, std::move(callback), key, seal, lost_slots,
                      std::move(layers));
   }
-  void resolve_dropped_writes(const ChunkKey& key, bool is_unconditional,
+  void resolve_dropped_writes(const ChunkKey& key, LayerMap layer_map, bool is_unconditional,
                               Callback<void> callback) override {
     submit_operation(&DiskStore::resolve_dropped_writes,
-                     refresh_dropped_writes_before(std::move(callback)), key, is_unconditional);
+                     refresh_dropped_writes_before(std::move(callback)), key, std::move(layer_map),
+                     is_unconditional);
   }
   void invalidate_block(const ChunkKey& key, LayerId layer_id, std::uint32_t block_index,
                         Version version, Callback<void> callback) override {

@@ -92,7 +92,8 @@ void ChunkRepairer::recover_chunk(const ChunkKey& key, RecoveryState recovery, U
     }
     context_.get_store(partition_id)
         .resolve_dropped_writes(
-            key, asks_every_member && has_every_source_answered(errors),
+            key, context_.view.get_layer_map(key.volume_id),
+            asks_every_member && has_every_source_answered(errors),
             context_.lifetime.guard(
                 [done = std::move(done)](const Result<void>& /*result*/) mutable { done(); }));
   };

@@ -129,7 +129,7 @@ void DamageRepairer::poll_stores() {
           !context_.view.is_deleted(chunk.key.volume_id)) {
         chunks.push_back(chunk);
       } else {
-        store.resolve_dropped_writes(chunk.key, true, [](const Result<void>& /*result*/) {});
+        store.resolve_dropped_writes(chunk.key, {}, true, [](const Result<void>& /*result*/) {});
       }
     }
     for (const ListedChunk& chunk : chunks) {
@@ -233,7 +233,7 @@ void DamageRepairer::resolve_dropped_writes(const ChunkKey& key, const SourceErr
   DiskStore* store = find_store(key);
   if (store != nullptr && store->has_dropped_writes(key)) {
     store->resolve_dropped_writes(
-        key, has_every_source_answered(errors),
+        key, context_.view.get_layer_map(key.volume_id), has_every_source_answered(errors),
         context_.lifetime.guard([=, this](const Result<void>& /*result*/) {
           check_unknown_blocks(key, has_every_member_answered);
         }));

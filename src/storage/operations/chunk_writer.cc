@@ -186,16 +186,21 @@ void ChunkWriter::invalidate_block(const ChunkKey& key, LayerId layer_id, std::u
   submit_mutation({key, {estimate_log_bytes(1)}}, 0, range, apply, std::move(callback));
 }
 
-void ChunkWriter::resolve_dropped_writes(const ChunkKey& key, bool is_unconditional,
-                                         Callback<void> callback) {
-  const auto apply = [=, this](ChunkView& view, ChunkAttributes& /*attributes*/) -> Result<void> {
+void ChunkWriter::resolve_dropped_writes(const ChunkKey& key, LayerMap layer_map,
+                                         bool is_unconditional, Callback<void> callback) {
+  const auto apply = [=, this, layer_map = std::move(layer_map)](
+                         ChunkView& view, ChunkAttributes& /*attributes*/) -> Result<void> {
     if (view.is_damaged()) {
       return make_damage_error(*view.get_chunk());
     }
     const auto dropped = context_.state.dropped_writes.find(key);
-    const auto is_stored = [&](const DroppedWrite& write) { return contains_write(view, write); };
+    const auto is_resolved = [&](const DroppedWrite& write) {
+      // Folding would delete a write to a garbage layer. A dropped seal is recorded under layer 0.
+      return (write.layer_id != 0 && !layer_map.resolve_layer(write.layer_id)) ||
+             contains_write(view, write);
+    };
     if (dropped != context_.state.dropped_writes.end() &&
-        (is_unconditional || std::ranges::all_of(dropped->second.writes, is_stored)) &&
+        (is_unconditional || std::ranges::all_of(dropped->second.writes, is_resolved)) &&
         view.is_complete()) {
       context_.state.dropped_writes.erase(dropped);
       context_.pipeline.append_record(DroppedWritesRecord{key});

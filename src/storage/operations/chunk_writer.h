@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/layers.h"
 #include "storage/index/merge_rules.h"
 #include "storage/operations/index_flusher.h"
 #include "storage/operations/write_resolver.h"
@@ -25,7 +26,8 @@ class ChunkWriter {
                      std::vector<ChunkFragment> layers, Callback<void> callback);
   void invalidate_block(const ChunkKey& key, LayerId layer_id, std::uint32_t block_index,
                         Version version, Callback<void> callback);
-  void resolve_dropped_writes(const ChunkKey& key, bool is_unconditional, Callback<void> callback);
+  void resolve_dropped_writes(const ChunkKey& key, LayerMap layer_map, bool is_unconditional,
+                              Callback<void> callback);
 
  private:
   struct Merge {
