@@ -231,15 +231,15 @@ Result<ServerIdSet> find_servers(const ChangeDraft& draft, const proto::CheckSto
 
 /// Under load a replica can miss a write at any time, so the check waits for it until `deadline`.
 void submit_stop_check(Leader& leader, proto::CheckStopRequest request, Responder responder,
-                       TimePoint deadline) {
-  leader.get_status_service().call_after_heartbeats([&leader, deadline,
+                       Duration request_time, TimePoint deadline) {
+  leader.get_status_service().call_after_heartbeats([&leader, request_time, deadline,
                                                      request = std::move(request),
                                                      responder = std::move(responder)]() mutable {
     RequestRouter::submit_request(
         leader, Scope::kQuery, std::move(request), std::move(responder),
         [](Leader&, ChangeDraft& draft, const auto& queued) { return find_servers(draft, queued); },
-        [deadline](Leader& self, const auto& queued, const ServerIdSet& server_ids,
-                   Responder pending) {
+        [request_time, deadline](Leader& self, const auto& queued, const ServerIdSet& server_ids,
+                                 Responder pending) {
           if (!std::ranges::all_of(server_ids, [&](ServerId server_id) {
                 return self.get_state().get_map().servers.contains(server_id);
               })) {
@@ -247,10 +247,10 @@ void submit_stop_check(Leader& leader, proto::CheckStopRequest request, Responde
             return;
           }
           StatusService& status = self.get_status_service();
-          if (self.get_time() < deadline && status.awaits_catch_up(server_ids)) {
-            submit_stop_check(self, queued, std::move(pending), deadline);
+          if (self.get_time() < deadline && status.awaits_catch_up(server_ids, request_time)) {
+            submit_stop_check(self, queued, std::move(pending), request_time, deadline);
           } else {
-            pending.send_reply(status.check_stop(server_ids));
+            pending.send_reply(status.check_stop(server_ids, request_time));
           }
         });
   });
@@ -259,7 +259,7 @@ void submit_stop_check(Leader& leader, proto::CheckStopRequest request, Responde
 void handle_stop_check(Leader& leader, proto::CheckStopRequest request, Responder responder) {
   constexpr Duration kCatchUpTimeout = std::chrono::seconds(8);
   submit_stop_check(leader, std::move(request), std::move(responder),
-                    leader.get_time() + kCatchUpTimeout);
+                    leader.get_tracker().get_running_time(), leader.get_time() + kCatchUpTimeout);
 }
 
 void handle_link_report(Leader& leader, const proto::LinkReport& report, Responder responder) {

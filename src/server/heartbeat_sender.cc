@@ -14,6 +14,13 @@ constexpr Duration kHeartbeatTimeout = std::chrono::seconds(5);
 /// After this many intervals without a reply, the server may have been cut off from clients too.
 constexpr int kAbsenceIntervalCount = 4;
 
+/// Returns whether every serving disk has completed an operation within the last `interval`.
+bool have_disks_responded(const DiskList& disks, Duration interval) {
+  return std::ranges::all_of(disks, [interval](const Disk* disk) {
+    return std::chrono::milliseconds(disk->build_report().silence_milliseconds()) <= interval;
+  });
+}
+
 }  // namespace
 
 HeartbeatSender::HeartbeatSender(const ReplicaContext& context, Components components,
@@ -97,7 +104,9 @@ proto::HeartbeatRequest HeartbeatSender::build_request() {
       report_ = context_.partitions.build_report(components_.disks.get_disks());
       nonmember_copies_.add_to_report(report_);
     }
-    if (completed_check_round_ != check_round_ && components_.scheduler.is_idle()) {
+    if (completed_check_round_ != check_round_ && components_.scheduler.is_idle() &&
+        have_disks_responded(components_.disks.get_disks(),
+                             context_.loop.get_time() - check_start_time_)) {
       completed_check_round_ = check_round_;
     }
     *request.mutable_deleted_copies() = components_.garbage_collector.get_deleted_copies();
@@ -152,6 +161,9 @@ void HeartbeatSender::handle_reply(const proto::HeartbeatReply& reply) {
                           kAbsenceIntervalCount * context_.options.heartbeat_interval;
   const bool is_new_check = reply.check_round() != 0 &&
                             reply.check_round() != std::exchange(check_round_, reply.check_round());
+  if (is_new_check) {
+    check_start_time_ = now;
+  }
   if (reply.was_down()) {
     for (const PartitionId partition_id : context_.partitions.get_partitions()) {
       context_.partitions.update_progress(partition_id,

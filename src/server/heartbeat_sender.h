@@ -51,6 +51,7 @@ class HeartbeatSender {
   std::uint64_t report_sequence_ = 0;
   std::uint64_t delivered_report_sequence_ = 0;
   std::uint64_t check_round_ = 0;
+  TimePoint check_start_time_;
   std::uint64_t completed_check_round_ = 0;
   std::uint64_t scrub_round_ = 0;
   bool is_expedited_ = false;

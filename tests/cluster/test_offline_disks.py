@@ -140,6 +140,40 @@ def test_disks_with_a_flipped_bit_in_both_labels_keep_their_data(start_cluster):
     assert count_formats(cluster) == format_count
 
 
+def test_server_starts_without_a_disk_whose_header_is_destroyed(start_cluster, start_load):
+    cluster = start_cluster(servers=3, disk_size="128M", partitions=64)
+    load = start_load(cluster.create_and_attach_volume(VOLUME_BYTES))
+    cluster.kill_processes("server-1")
+    path, intact_path = cluster.get_disk_paths("server-1")
+    write_file_range(path, 0, b"x" * (32 * BLOCK_BYTES))
+    expected = path.read_bytes()
+    cluster.try_start_processes("server-1", "--timeout=3s")
+    cluster.wait_for_problem(f"server 1: .*{path}.*not a Kobalt store")
+    wait_for_disk_state(cluster, intact_path, "up")
+    is_unchanged = path.read_bytes() == expected
+    assert is_unchanged
+
+    write_file_range(path, 0, bytes(32 * BLOCK_BYTES))
+    load.finish_and_verify()
+    cluster.check_replicas_identical()
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_error"),
+    [(("server", "ok-to-stop", 2), "would stall"), (("wait", "--healthy", "--timeout=6s"), "6s")],
+    ids=["ok_to_stop", "wait_healthy"],
+)
+def test_idle_disk_that_has_just_hung_is_not_counted(start_cluster, command, expected_error):
+    cluster = start_cluster(servers=3, partitions=64)
+    with cover_first_disks(cluster, "server-1") as (disk,):
+        cluster.wait_until_healthy()
+        disk.set_faults(is_hung=True)
+        assert expected_error in cluster.run_refused(*command)
+        disk.set_faults()
+        cluster.wait_until_healthy()
+        cluster.run_kobalt("server", "ok-to-stop", 2)
+
+
 def test_hung_disk_is_named_and_returns(start_cluster, start_load):
     cluster = start_cluster(servers=3, partitions=256)
     with cover_first_disks(cluster, "server-1") as (disk,):

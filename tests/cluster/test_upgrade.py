@@ -18,6 +18,7 @@ from dev_cluster import (
     run_command,
     wait_until,
 )
+from disk_steps import count_formats, get_command_line, run_server
 from gateway_support import choose_tcp_address
 from transfer_support import check_contents, write_volume
 from verified_load import (
@@ -364,6 +365,31 @@ def test_lost_disk_of_an_upgraded_server_is_named_by_previous_monitors(start_pre
 
     restart_as(CURRENT, cluster, "monitor-1")
     cluster.wait_until_healthy()
+
+
+def test_server_with_an_absent_disk_may_not_go_back(start_previous_cluster, previous):
+    cluster = start_previous_cluster(servers=3, disks=2, monitors=1)
+    cluster.create_volume("disk", VOLUME_BYTES)
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, "monitor-1", "server-1")
+    cluster.wait_until_healthy()
+    format_count = count_formats(cluster)
+    command_line = get_command_line(cluster, "server-1")
+    cluster.run_kobalt("server", "maintenance", "on", 1)
+    cluster.stop_processes("server-1")
+    path = cluster.get_disk_paths("server-1")[0]
+    renamed_path = path.rename(path.with_suffix(".renamed"))
+    with run_server(command_line, cluster.directory / "logs/server-1.log"):
+        cluster.wait_for_problem("server 1: .*disk .* is offline")
+        assert "absent disk" in cluster.run_refused("server", "ok-to-stop", 1)
+        renamed_path.rename(path)
+        cluster.run_kobalt("server", "maintenance", "off", 1)
+        cluster.wait_until_healthy()
+        cluster.run_kobalt("server", "ok-to-stop", 1)
+
+    start_as(previous, cluster, "server-1")
+    cluster.wait_until_healthy()
+    assert count_formats(cluster) == format_count
 
 
 def test_gateway_that_returned_to_the_previous_release_is_up(start_cluster, previous):

@@ -157,25 +157,47 @@ proto::ClusterStatus StatusService::build_status(std::uint64_t check_round) {
   return status;
 }
 
-bool StatusService::awaits_catch_up(const ServerIdSet& server_ids) const {
-  const auto would_stall = [&](CopyState min_state) {
-    return count_stalling_partitions(sources_.state.get_map(), sources_.tracker, server_ids,
-                                     links_.get_diagnosis().impaired_ids, min_state) > 0;
-  };
-  return would_stall(CopyState::kComplete) && !would_stall(CopyState::kIncomplete);
+ServerIdSet StatusService::find_impaired_servers(Duration request_time) const {
+  ServerIdSet impaired_ids = links_.get_diagnosis().impaired_ids;
+  for (const auto& [server_id, entry] : sources_.state.get_map().servers) {
+    const ServerView& view = sources_.tracker.get_view(server_id);
+    if (std::ranges::any_of(view.get_disk_reports(), [&](const proto::DiskReport& disk) {
+          const std::chrono::milliseconds silence(disk.silence_milliseconds());
+          return disk.partition_count() > 0 && view.contact_time - silence <= request_time;
+        })) {
+      impaired_ids.insert(server_id);
+    }
+  }
+  return impaired_ids;
 }
 
-proto::CheckStopReply StatusService::check_stop(const ServerIdSet& server_ids) {
+bool StatusService::awaits_catch_up(const ServerIdSet& server_ids, Duration request_time) const {
+  const auto would_stall = [&](const ServerIdSet& impaired_ids, CopyState min_state) {
+    return count_stalling_partitions(sources_.state.get_map(), sources_.tracker, server_ids,
+                                     impaired_ids, min_state) > 0;
+  };
+  return would_stall(find_impaired_servers(request_time), CopyState::kComplete) &&
+         !would_stall(links_.get_diagnosis().impaired_ids, CopyState::kIncomplete);
+}
+
+proto::CheckStopReply StatusService::check_stop(const ServerIdSet& server_ids,
+                                                Duration request_time) {
   const ClusterMap& map = sources_.state.get_map();
-  const LinkDiagnosis& diagnosis = links_.get_diagnosis();
   proto::CheckStopReply reply;
-  reply.set_stalling_partition_count(
-      count_stalling_partitions(map, sources_.tracker, server_ids, diagnosis.impaired_ids));
+  reply.set_stalling_partition_count(count_stalling_partitions(
+      map, sources_.tracker, server_ids, find_impaired_servers(request_time)));
   std::vector<std::string> hosts;
   for (const ServerId server_id : server_ids) {
     if (const std::optional<HostPort> address =
             parse_host_port(map.servers.at(server_id).address)) {
       hosts.push_back(address->host);
+    }
+    // Release 0.1.0 formats a disk that has missed an incarnation of its server.
+    if (!sources_.state.is_finalized() && sources_.tracker.get_view(server_id).has_absent_disk()) {
+      reply.set_objection(
+          fmt::format("server {} has an absent disk, which the previous release would format; wait "
+                      "until the disk has returned or has been rebuilt",
+                      server_id));
     }
   }
   const proto::ClusterStatus status = build_status(0);

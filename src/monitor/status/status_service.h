@@ -55,11 +55,17 @@ class StatusService {
   void save_progress(ChangeDraft& draft) const;
 
   proto::ClusterStatus build_status(std::uint64_t check_round);
-  [[nodiscard]] proto::CheckStopReply check_stop(const ServerIdSet& server_ids);
-  /// Returns whether the stop would stall partitions, but only until voting copies have caught up.
-  [[nodiscard]] bool awaits_catch_up(const ServerIdSet& server_ids) const;
+  /// `request_time` is the tracker's running time at which the check was requested.
+  [[nodiscard]] proto::CheckStopReply check_stop(const ServerIdSet& server_ids,
+                                                 Duration request_time);
+  /// Returns whether the stop would stall partitions, but only until voting copies have caught up
+  /// and every disk has completed an operation after `request_time`.
+  [[nodiscard]] bool awaits_catch_up(const ServerIdSet& server_ids, Duration request_time) const;
 
  private:
+  /// Returns the servers with a network finding, or with a used disk that has completed no
+  /// operation after `request_time`.
+  [[nodiscard]] ServerIdSet find_impaired_servers(Duration request_time) const;
   [[nodiscard]] bool has_heard_every_server() const;
   void run_tasks_after_heartbeats();
   void sample_progress();

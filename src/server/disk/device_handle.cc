@@ -97,6 +97,8 @@ std::uint64_t DeviceHandle::get_size_bytes() const {
 
 Duration DeviceHandle::get_latency() const { return call_getter(&WatchedDevice::get_latency); }
 
+Duration DeviceHandle::get_silence() const { return call_getter(&WatchedDevice::get_silence); }
+
 void DeviceHandle::disconnect_device() {
   run_on_disk_loop([this] { device_->disconnect_device(); });
 }

@@ -40,6 +40,7 @@ class DeviceHandle {
   // See WatchedDevice.
   [[nodiscard]] std::uint64_t get_size_bytes() const;
   [[nodiscard]] Duration get_latency() const;
+  [[nodiscard]] Duration get_silence() const;
   void disconnect_device();
   [[nodiscard]] bool is_disconnected() const;
   /// Also false while a store's operation or its result is on the way between the loops.

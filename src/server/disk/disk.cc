@@ -65,6 +65,7 @@ proto::DiskReport Disk::build_report() const {
   if (is_serving_) {
     report.set_condition(proto::DISK_UP);
     report.set_latency_microseconds(device_->get_latency() / 1us);
+    report.set_silence_milliseconds(static_cast<std::uint32_t>(device_->get_silence() / 1ms));
     report.set_defect(describe_defect());
     return report;
   }

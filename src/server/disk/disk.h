@@ -75,6 +75,12 @@ class Disk {
   [[nodiscard]] const Error& get_error() const { return error_; }
   /// Returns the id of this server's disk that was last seen at the path, or 0.
   [[nodiscard]] std::uint64_t get_disk_id() const { return disk_id_; }
+  /// Whether any label, or this server's, has been read at the path.
+  [[nodiscard]] bool has_label() const { return label_.disk_id != 0; }
+  [[nodiscard]] bool has_own_label() const {
+    return label_.cluster_id == context_.cluster_id &&
+           label_.server_id == context_.options.server_id;
+  }
   /// Whether a store of the disk with that label is open here, or being opened.
   [[nodiscard]] bool is_using(std::uint64_t disk_id) const {
     return disk_id != 0 && disk_id == (is_closed() ? opening_disk_id_ : disk_id_);

@@ -143,8 +143,7 @@ void Disk::check_ownership(const Result<void>& label_read) {
     handle_unusable(DiskStatus::kBlank, label_read.error(), false);
   } else if (!label_read) {
     abort_opening(DiskStatus::kOffline, label_read.error());
-  } else if (label_.cluster_id != context_.cluster_id ||
-             label_.server_id != context_.options.server_id) {
+  } else if (!has_own_label()) {
     abort_opening(DiskStatus::kOffline,
                   {ErrorCode::kFailedPrecondition,
                    fmt::format("it belongs to server {} of cluster {:016x}, not to server {} of "

@@ -308,14 +308,17 @@ void DiskSet::reopen_disks(Task done) {
 }
 
 Result<void> DiskSet::validate_paths() const {
+  // A disk without a label may be this server's with a damaged header, which must not stop the
+  // others.
+  const bool has_own_disk = std::ranges::any_of(disks_, &Disk::has_own_label);
   std::size_t unavailable_count = 0;
   for (const Disk* disk : disks_) {
     if (disk->get_status() != DiskStatus::kOffline) {
       continue;
     }
     const Error& error = disk->get_error();
-    if ((error.code == ErrorCode::kFailedPrecondition && is_configured(*disk) &&
-         is_listed(*disk)) ||
+    if ((error.code == ErrorCode::kFailedPrecondition && is_configured(*disk) && is_listed(*disk) &&
+         (disk->has_label() || !has_own_disk)) ||
         (error.code == ErrorCode::kUnavailable && ++unavailable_count == disks_.size())) {
       return make_error(error.code, "cannot use disk {}: {}", disk->get_path(), error.message);
     }

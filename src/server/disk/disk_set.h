@@ -48,7 +48,8 @@ class DiskSet {
   void open_new_paths(Task done);
   /// Calls Disk::reopen_disk on every open disk.
   void reopen_disks(Task done);
-  /// Fails if a path holds another server's disk or foreign data, or if none can be opened.
+  /// Fails if a path holds another server's disk, if one holds foreign data and none a disk of this
+  /// server, or if none can be opened.
   [[nodiscard]] Result<void> validate_paths() const;
   /// Starts to use the blank device at `path`.
   void add_disk(const std::string& path, Callback<void> callback);

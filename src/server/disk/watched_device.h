@@ -44,6 +44,8 @@ class WatchedDevice final : public BlockDevice {
   /// Returns the recent time of a small read or write. Queueing does not add to it, so a busy
   /// device does not appear slower than an idle one.
   [[nodiscard]] Duration get_latency() const { return latency_; }
+  /// Returns the time since the device last completed an operation.
+  [[nodiscard]] Duration get_silence() const { return loop_.get_time() - completion_time_; }
 
  private:
   struct Operation {
@@ -81,6 +83,7 @@ class WatchedDevice final : public BlockDevice {
   /// When the device last completed an operation or stopped being idle, on both clocks.
   TimePoint progress_time_;
   Duration progress_running_time_{};
+  TimePoint completion_time_ = loop_.get_time();
 
   /// Since the last check: the time for which the device was busy, and that of the operations that
   /// did not queue. The first underestimates a parallel device, and a busy one has none of the
