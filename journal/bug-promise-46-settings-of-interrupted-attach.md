@@ -9,4 +9,5 @@
 - **Test.** `test_repeated_attach_gets_its_protocol_and_tcp_address`.
 - **Cost.** None.
 - **Remaining.** The mark is in memory. After a second restart, or if the reply to the restoration's request is lost, the repetition
-  still gets `in_use`, and the volume must be detached first.
+  still gets `in_use`, and the volume must be detached first. The expected failure is
+  `test_repeated_attach_outlasts_two_restarts`.
