@@ -281,6 +281,28 @@ def test_addresses_of_previous_release_last_until_their_gateway_detaches(start_p
     assert [get_errno(connect_nbd, uri) for uri in uris] == [errno.ENOENT] * 3
 
 
+def test_previous_gateway_serves_no_other_volume_at_a_renamed_ones_address(
+    start_previous_cluster, previous
+):
+    cluster = start_previous_cluster(servers=3)
+    uri = cluster.create_and_attach_volume(MIB, "first")
+    cluster.create_and_attach_volume(MIB, "second")
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, *cluster.get_names("monitor", "server"))
+    wait_until_finalizable(cluster)
+    cluster.run_kobalt("cluster", "finalize-upgrade")
+    restart_as(CURRENT, cluster, "gateway-1")
+    cluster.run_kobalt("volume", "rename", "first", "renamed")
+    cluster.run_kobalt("volume", "rename", "second", "first")
+    restart_as(previous, cluster, "gateway-1")
+    handle = connect_nbd(uri)
+    assert not is_completed(handle, start_write(handle, 0, NEW_BLOCK), 3)
+    restart_as(CURRENT, cluster, "gateway-1")
+    assert not any(read_range(connect_nbd(uri), 0, BLOCK_BYTES))
+    address = cluster.query_json("volume", "info", "first")["address"]
+    assert not any(read_range(connect_nbd(address), 0, BLOCK_BYTES))
+
+
 def read_log(cluster, name):
     return Path(cluster.list_processes()[name]["log"]).read_text()
 

@@ -33,6 +33,9 @@ Result<void> validate_attach(const ChangeDraft& draft, const proto::VolumeRecord
     return make_error(ErrorCode::kInUse, "volume '{}' is attached to another gateway named {}",
                       volume.name(), request.holder());
   }
+  if (Result<void> validity = check_legacy_address(draft, volume, request.holder()); !validity) {
+    return validity;
+  }
   if (request.mode() == proto::ATTACH_HANDOVER) {
     return validate_handover(volume, request);
   }

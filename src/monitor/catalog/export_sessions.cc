@@ -67,6 +67,24 @@ bool has_lock(const proto::ExportRecord& record, std::uint64_t lock_id) {
   return record.gateway().lock_id() == 0 || record.gateway().lock_id() == lock_id;
 }
 
+Result<void> check_legacy_address(const ChangeDraft& draft, const proto::VolumeRecord& volume,
+                                  const std::string& gateway_name) {
+  if (!draft.is_finalized() || draft.get_caller().release == Release::kCurrent) {
+    return {};
+  }
+  for (const auto& [volume_id, other] : draft.get_state().get_volumes()) {
+    const proto::ExportRecord* record = find_export_session(other, gateway_name);
+    if (record != nullptr && record->legacy_name() == volume.name() &&
+        volume_id != volume.volume_id()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} runs release 0.1.0, and would serve volume '{}' at the address of "
+                        "volume '{}'; upgrade that gateway",
+                        gateway_name, volume.name(), other.name());
+    }
+  }
+  return {};
+}
+
 void begin_export_session(const ChangeDraft& draft, proto::VolumeRecord& volume,
                           const std::string& gateway_name, std::uint64_t lock_id) {
   KOBALT_CHECK(is_member(volume, gateway_name));

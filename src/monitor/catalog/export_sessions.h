@@ -21,6 +21,11 @@ proto::ExportRecord* find_export_session(proto::VolumeRecord& volume,
 /// Returns whether the session belongs to the runtime directory with `lock_id`.
 bool has_lock(const proto::ExportRecord& record, std::uint64_t lock_id);
 
+/// Fails if the draft's caller is a gateway of release 0.1.0, which derives an address from the
+/// volume's name, and the clients of a renamed volume on it still use that address.
+Result<void> check_legacy_address(const ChangeDraft& draft, const proto::VolumeRecord& volume,
+                                  const std::string& gateway_name);
+
 /// Records that the gateway has just become a member. `lock_id` is 0 if it is not known yet. Has no
 /// effect before the upgrade is finalized, or if the draft's caller knows no access tokens.
 void begin_export_session(const ChangeDraft& draft, proto::VolumeRecord& volume,
