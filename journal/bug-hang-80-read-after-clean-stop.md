@@ -1,7 +1,7 @@
 # HANG-80: a server could crash or spin during a clean stop
 
 - **Found by** the simulator in CI: `random_unlimited_damage`, seed 272. An earlier sighting was put down to a loaded machine,
-  because 21 replays passed. That was wrong, and CI refused a submission for it.
+  because 21 replays passed. That was wrong, and it later failed CI.
 - **How it showed.** Of 400 runs of that seed, 88 looped in a hash table and 7 ended with `SIGSEGV`. The sanitized build passed.
 - **Cause.** A clean stop destroys the `ReplicaHost` and then waits for the monitors, while the stores go on. A read for a peer's
   repair had no `Lifetime` guard, so it reported a damaged block to the destroyed `DamageRepairer`. The host was in a

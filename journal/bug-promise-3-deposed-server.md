@@ -16,7 +16,7 @@
 
 To that server and gateway, the outage looks the same as one in which the monitors are down and the servers cannot reach
 each other. There it must store the write, or attached volumes would stop with the monitors. A lease from the monitors
-would close the gap, and put them in the path of every write, which the brief forbids too.
+would close the gap, and put them in the path of every write, which the requirements forbid too.
 
 ## Why `accept-loss` can read it
 
