@@ -56,12 +56,28 @@ Result<void> wait_until_resumed(Session& session, const proto::AcceptLossReply& 
       });
 }
 
-/// Sends a dry run, and confirms its result if the operator has agreed.
-Result<proto::AcceptLossReply> send_loss_requests(Session& session,
-                                                  const AcceptLossOptions& options) {
+/// Returns whether the commit quorum had to be overridden.
+Result<bool> ensure_commit_quorum(Session& session) {
+  return override_commit_quorum(session).and_then([&](bool was_overridden) -> Result<bool> {
+    // Servers may be waiting to register for a quorum whose loss the leader had not noticed yet.
+    if (was_overridden || wait_until_quiescent(session, kReportTimeout)) {
+      return was_overridden;
+    }
+    return override_commit_quorum(session);
+  });
+}
+
+proto::AcceptLossRequest make_dry_run(const AcceptLossOptions& options) {
   proto::AcceptLossRequest request;
   request.mutable_partition_ids()->Add(options.partition_ids.begin(), options.partition_ids.end());
   request.set_is_dry_run(true);
+  return request;
+}
+
+/// Sends a dry run, and confirms its result if the operator has agreed.
+Result<proto::AcceptLossReply> send_loss_requests(Session& session,
+                                                  const AcceptLossOptions& options) {
+  proto::AcceptLossRequest request = make_dry_run(options);
   Result<proto::AcceptLossReply> dry_run = session.call_monitor(kAcceptLoss, request);
   if (!dry_run || dry_run->partition_ids().empty() || !options.is_confirmed) {
     return dry_run;
@@ -86,11 +102,16 @@ Result<proto::AcceptLossReply> send_when_quiescent(Session& session,
 }  // namespace
 
 Result<proto::AcceptLossReply> accept_loss(Session& session, const AcceptLossOptions& options) {
-  // Servers whose disks have all failed are no commit quorum, and could not even register.
-  if (options.is_confirmed) {
-    if (const Result<bool> overridden = override_commit_quorum(session); !overridden) {
-      return forward_error(overridden);
+  // The override cannot be undone, so the named partitions are validated before it.
+  if (options.is_confirmed && !options.partition_ids.empty()) {
+    if (const auto dry_run = session.call_monitor(kAcceptLoss, make_dry_run(options)); !dry_run) {
+      return forward_error(dry_run);
     }
+  }
+  // Servers whose disks have all failed are no commit quorum, and could not even register.
+  const Result<bool> was_overridden = options.is_confirmed ? ensure_commit_quorum(session) : false;
+  if (!was_overridden) {
+    return forward_error(was_overridden);
   }
   Result<proto::AcceptLossReply> reply = send_when_quiescent(session, options);
   // The leader can know that servers are down before it knows that the commit quorum is lost.
@@ -103,7 +124,8 @@ Result<proto::AcceptLossReply> accept_loss(Session& session, const AcceptLossOpt
   }
   if (reply->partition_ids().empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "no partition has lost a majority of its copies; see `kobalt status`");
+                      "{}no partition has lost a majority of its copies; see `kobalt status`",
+                      *was_overridden ? "the running servers are the commit quorum now, and " : "");
   }
   if (!options.is_confirmed && reply->starting_server_count() > 0) {
     return make_error(ErrorCode::kFailedPrecondition,

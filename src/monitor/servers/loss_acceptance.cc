@@ -188,15 +188,36 @@ LossAcceptance::Holders LossAcceptance::find_holders(
   return holders;
 }
 
+absl::btree_set<ServerId> LossAcceptance::find_servers_with_needed_disk(
+    const std::vector<PartitionId>& accepted_ids,
+    const std::vector<std::vector<ServerId>>& retaining_servers) const {
+  const PartitionIdSet accepted(accepted_ids.begin(), accepted_ids.end());
+  absl::btree_set<ServerId> server_ids;
+  for (PartitionId id = 0; id < state_.get_map().rows.size(); ++id) {
+    if (accepted.contains(id) || !has_lost_majority(id)) {
+      continue;
+    }
+    server_ids.insert(retaining_servers[id].begin(), retaining_servers[id].end());
+    for (const ServerId server_id : state_.get_map().rows[id].get_members()) {
+      if (tracker_.get_view(server_id).missing_partitions.contains(id)) {
+        server_ids.insert(server_id);
+      }
+    }
+  }
+  return server_ids;
+}
+
 /// Returns a server that can start an empty copy. One with an absent disk can only by giving that
-/// disk up, so it is the last resort, and only if nothing can be read from the disk.
+/// disk up, so it is the last resort, and only if nothing can be read from the disk, and no other
+/// partition needs it.
 Result<ServerId> LossAcceptance::select_substitute(PartitionId partition_id) const {
   std::vector<ServerId> candidates;
   for (const bool accepts_absent_disk : {false, true}) {
     for (const auto& [server_id, entry] : state_.get_map().servers) {
       const ServerView& view = tracker_.get_view(server_id);
       const bool can_release = accepts_absent_disk && view.salvageable_partitions.empty() &&
-                               view.heartbeat.disk_heartbeat().can_refill();
+                               view.heartbeat.disk_heartbeat().can_refill() &&
+                               !servers_with_needed_disk_.contains(server_id);
       if (tracker_.is_up(server_id) && entry.weight > 0 &&
           !state_.get_retained_copies().contains({server_id, partition_id}) &&
           (can_release || !view.has_absent_disk())) {
@@ -207,8 +228,10 @@ Result<ServerId> LossAcceptance::select_substitute(PartitionId partition_id) con
       return candidates[partition_id % candidates.size()];
     }
   }
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "no server can take partition {}; start or add a server", partition_id);
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "no server can take partition {}; start or add a server, or bring back an offline disk",
+      partition_id);
 }
 
 ServerSet LossAcceptance::select_writable(const ServerSet& servers,
@@ -239,6 +262,9 @@ Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
   reply.set_outage_token(outage_token);
   reply.mutable_partition_ids()->Add(partition_ids->begin(), partition_ids->end());
   const auto retaining_servers = list_retaining_servers(state_);
+  if (!request.is_dry_run()) {
+    servers_with_needed_disk_ = find_servers_with_needed_disk(*partition_ids, retaining_servers);
+  }
   std::vector<std::pair<PartitionId, Holders>> edits;
   for (const PartitionId partition_id : *partition_ids) {
     const Holders holders = find_holders(partition_id, retaining_servers[partition_id]);

@@ -66,6 +66,10 @@ class LossAcceptance {
       const proto::AcceptLossRequest& request) const;
   [[nodiscard]] Holders find_holders(PartitionId partition_id,
                                      const std::vector<ServerId>& retaining_servers) const;
+  /// Returns the servers whose absent disk may hold a stalled partition outside `accepted_ids`.
+  [[nodiscard]] absl::btree_set<ServerId> find_servers_with_needed_disk(
+      const std::vector<PartitionId>& accepted_ids,
+      const std::vector<std::vector<ServerId>>& retaining_servers) const;
   [[nodiscard]] Result<ServerId> select_substitute(PartitionId partition_id) const;
   [[nodiscard]] ServerSet select_writable(const ServerSet& servers, PartitionId partition_id) const;
   void put_row(ChangeDraft& draft, PartitionId partition_id, ServerSet& servers);
@@ -77,6 +81,8 @@ class LossAcceptance {
   const ClusterState& state_;
   ServerTracker& tracker_;
   absl::btree_map<PartitionId, SalvagedRow> salvaged_rows_;
+  /// The result of find_servers_with_needed_disk for the last confirmed request.
+  absl::btree_set<ServerId> servers_with_needed_disk_;
   std::uint64_t step_id_;
   /// 0 during the first step.
   Epoch merge_epoch_ = 0;

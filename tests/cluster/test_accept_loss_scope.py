@@ -1,0 +1,45 @@
+"""`accept-loss` with named partitions changes nothing else."""
+
+from dev_cluster import MIB, wait_until
+from disk_steps import count_formats, get_command_line, run_server
+
+
+def test_invalid_partition_does_not_override_the_commit_quorum(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, partitions=16)
+    cluster.create_volume("disk", MIB)
+    cluster.kill_processes("server-2", "server-3")
+    cluster.wait_for_problem("no commit quorum")
+    error = cluster.run_refused("cluster", "accept-loss", 9999, "--confirm-data-loss")
+    assert "is not below partition_count" in error
+    cluster.start_processes("server-2", "server-3")
+    assert cluster.query_json("volume", "info", "disk")["is_clean"]
+
+
+def test_disk_with_other_stalled_partitions_is_not_released(start_cluster, start_load):
+    cluster = start_cluster(servers=3, partitions=64)
+    load = start_load(cluster.create_and_attach_volume(32 * MIB))
+    load.stop_workers()
+    cluster.wait_until_healthy()
+    command_line = get_command_line(cluster, "server-1")
+    path = cluster.get_disk_paths("server-1")[0]
+    format_count = count_formats(cluster)
+    cluster.stop_processes("server-1")
+    path.rename(path.with_suffix(".moved"))
+    with run_server(command_line, cluster.directory / "logs/server-1.log"):
+        cluster.wait_for_problem("server 1: disk .* is offline")
+        cluster.kill_processes("server-2", "server-3")
+        wait_until(lambda: cluster.get_status()["up_server_count"] == 1, "two servers are down")
+        cluster.wait_for_problem("no commit quorum")
+        partition_id = next(
+            candidate_id
+            for candidate_id in range(64)
+            if "1 of them have no copy"
+            in cluster.run_refused("cluster", "accept-loss", candidate_id)
+        )
+        error = cluster.run_refused("cluster", "accept-loss", partition_id, "--confirm-data-loss")
+        assert "no server can take partition" in error
+        path.with_suffix(".moved").rename(path)
+        cluster.try_start_processes("server-2", "server-3")
+        cluster.wait_until_healthy()
+        load.verify_volume()
+        assert count_formats(cluster) == format_count
