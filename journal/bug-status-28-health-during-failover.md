@@ -1,5 +1,6 @@
-# STATUS-28: status can report a problem just after a change of the leader (open)
+# STATUS-28: status reported a problem just after a change of the leader (an error of the test)
 
-- **Found by** the simulator: seed 7000046 of `replace_leader_quietly`, one of 1,000. It was not repeated on the real programs.
-- **Cause.** Not found, and no fix was tried. In that run a server moves a partition between its disks while no monitor leads.
-- **Test.** `test_scenario_keeps_its_limit`, an expected failure.
+- **Found by** the simulator: `replace_leader_quietly` failed in 3 of the 3,000 seeds from 7000000.
+- **Cause.** The status was correct. In all three runs its only problem was a server that balanced its disks, which makes health
+  `degraded` under any leader. The scenario crashed the leader of a new cluster before the servers' first balancing had ended.
+- **Fix.** The scenario waits for that before the crash. Its assertion is unchanged, and its message now lists the problems.

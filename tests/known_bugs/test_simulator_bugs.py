@@ -15,7 +15,6 @@ def make_case(bug_id, *values):
 @pytest.mark.parametrize(
     ("scenario", "first_seed", "seed_count", "symptom"),
     [
-        make_case("STATUS-28", "replace_leader_quietly", 7000046, 1, "falsifies no server's state"),
         make_case("PROMISE-39", "recover_from_overload", 1, 200, "of the work is repeated"),
         make_case("PROMISE-40", "share_link_with_bulk_guest", 7000074, 1, "link_percent"),
         make_case("PROMISE-40", "share_server_links_with_bulk_guests", 7000009, 1, "link_percent"),

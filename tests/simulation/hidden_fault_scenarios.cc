@@ -185,12 +185,16 @@ void replace_leader_quietly(Scheduler& scheduler) {
   parameters.monitor.partition_count = 16;
   parameters.monitor_count = 3;
   Simulation simulation(scheduler, parameters);
+  // A new server may start to balance its disks, which degrades the health without any failover.
+  scheduler.run_for(2s);
+  simulation.cluster.wait_until_healthy();
   find_leader(simulation).crash_process();
   for (int count = 0; count < 50; ++count) {
     const auto status = simulation.cluster.get_operator().execute_request(kGetStatus);
     require_condition(
         status.up_server_count() == parameters.server_count && status.health() == proto::HEALTH_OK,
-        "a failover falsifies no server's state");
+        fmt::format("a failover falsifies no server's state: {}",
+                    fmt::join(status.problems(), "; ")));
     scheduler.run_for(20ms);
   }
 }
