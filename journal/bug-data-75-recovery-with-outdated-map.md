@@ -18,7 +18,7 @@
   - A server that a recovered cluster does not know continues from the registration on its disks.
 - **Cost:** If a server reports such a move in time, no recovery is possible without a later archive. If only the beginning of a move was
   lost, status still asks for `accept-loss`, because the leader cannot tell that it never committed. Each disk's record has one more bitmap.
-- **Open:** All of these need `--confirm-data-loss` while every witness is missing. Only the failed check of the second was observed; the
+- **Open:** All of these need `--confirm-data-loss` while every witness is missing. The first, and the failed check of the second, were observed; the
   rest follows from the code.
   - A server that has been down since before it left a row votes with older data, until a target has reported and `accept-loss` has run. No
     fix is possible while the targets are down, because no running process knows of the move. A seal in that time makes the older data final.
@@ -27,5 +27,6 @@
     have to relax the rollback check, which protects every restart, and was not attempted.
   - The mark is missed if the disk with the outdated copy is absent from the recovery until the server's next restart.
   - The second fix needs a finalized upgrade.
-- **Tests:** `test_outdated_map.py`. In one run each of a lost expansion and a lost drain, with 10 servers and 64 partitions, 19 and 22
+- **Tests:** `test_outdated_map.py`, and the expected failure `test_servers_that_missed_a_lost_move_return_no_older_data`.
+  In one run each of a lost expansion and a lost drain, with 10 servers and 64 partitions, 19 and 22
   partitions stalled, and all 64 written blocks were current after `accept-loss`.
