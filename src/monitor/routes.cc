@@ -249,7 +249,8 @@ void submit_stop_check(Leader& leader, proto::CheckStopRequest request, Responde
           StatusService& status = self.get_status_service();
           if (self.get_time() < deadline && status.awaits_catch_up(server_ids, request_time)) {
             submit_stop_check(self, queued, std::move(pending), request_time, deadline);
-          } else if (const proto::CheckStopReply reply = status.check_stop(server_ids, request_time);
+          } else if (const proto::CheckStopReply reply =
+                         status.check_stop(server_ids, request_time);
                      !reply.objection().empty() && self.get_state().is_finalized() &&
                      pending.get_caller().release == Release::kPrevious) {
             // Release 0.1.0 does not read `objection`.
