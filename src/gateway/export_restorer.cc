@@ -87,7 +87,7 @@ void ExportRestorer::resume_snapshot(const proto::LocalExport& state, Callback<v
   if (state.has_snapshot_layer()) {
     find_target(monitors_, get_export_key(state), state.name(), std::move(resume));
   } else {
-    find_target(monitors_, state.name(), std::move(resume));
+    find_legacy_snapshot(monitors_, state.name(), std::move(resume));
   }
 }
 

@@ -20,7 +20,7 @@ from dev_cluster import (
 )
 from disk_steps import count_formats, get_command_line, run_server
 from gateway_support import choose_tcp_address
-from transfer_support import check_contents, write_volume
+from transfer_support import check_contents, import_contents, write_volume
 from verified_load import (
     NEW_BLOCK,
     VerifiedLoad,
@@ -281,16 +281,20 @@ def test_addresses_of_previous_release_last_until_their_gateway_detaches(start_p
     assert [get_errno(connect_nbd, uri) for uri in uris] == [errno.ENOENT] * 3
 
 
+def finalize_with_previous_gateway(cluster):
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, *cluster.get_names("monitor", "server"))
+    wait_until_finalizable(cluster)
+    cluster.run_kobalt("cluster", "finalize-upgrade")
+
+
 def test_previous_gateway_serves_no_other_volume_at_a_renamed_ones_address(
     start_previous_cluster, previous
 ):
     cluster = start_previous_cluster(servers=3)
     uri = cluster.create_and_attach_volume(MIB, "first")
     cluster.create_and_attach_volume(MIB, "second")
-    cluster.program = [CURRENT]
-    restart_as(CURRENT, cluster, *cluster.get_names("monitor", "server"))
-    wait_until_finalizable(cluster)
-    cluster.run_kobalt("cluster", "finalize-upgrade")
+    finalize_with_previous_gateway(cluster)
     restart_as(CURRENT, cluster, "gateway-1")
     cluster.run_kobalt("volume", "rename", "first", "renamed")
     cluster.run_kobalt("volume", "rename", "second", "first")
@@ -301,6 +305,43 @@ def test_previous_gateway_serves_no_other_volume_at_a_renamed_ones_address(
     assert not any(read_range(connect_nbd(uri), 0, BLOCK_BYTES))
     address = cluster.query_json("volume", "info", "first")["address"]
     assert not any(read_range(connect_nbd(address), 0, BLOCK_BYTES))
+
+
+def test_address_from_after_going_back_reaches_no_other_volume(start_cluster, previous):
+    cluster = start_cluster(servers=3)
+    cluster.create_and_attach_volume(MIB, "first")
+    restart_as(previous, cluster, "gateway-1")
+    cluster.run_kobalt("volume", "rename", "first", "renamed")
+    cluster.create_volume("first", MIB)
+    cluster.program = [previous]
+    assert "at the address of volume 'renamed'" in cluster.run_refused("volume", "attach", "first")
+    cluster.program = [CURRENT]
+
+
+@pytest.mark.parametrize("is_successor_renamed", [True, False])
+def test_snapshot_of_previous_gateway_is_not_resumed_under_a_reused_name(
+    start_previous_cluster, is_successor_renamed
+):
+    def create_snapshot(name):
+        import_contents(cluster, name, NEW_BLOCK)
+        cluster.run_kobalt("snapshot", "create", f"{name}@daily")
+        return f"{name}@daily"
+
+    cluster = start_previous_cluster(servers=3)
+    finalize_with_previous_gateway(cluster)
+    uri, unaffected_uri = (
+        cluster.attach_volume(create_snapshot(name)) for name in ("first", "other")
+    )
+    cluster.run_kobalt("volume", "rename", "first", "renamed")
+    create_snapshot("second" if is_successor_renamed else "first")
+    if is_successor_renamed:
+        cluster.run_kobalt("volume", "rename", "second", "first")
+    restart_as(CURRENT, cluster, "gateway-1")
+    assert get_errno(connect_nbd, uri) in (errno.ENOENT, errno.ECONNREFUSED)
+    assert read_range(connect_nbd(unaffected_uri), 0, BLOCK_BYTES) == NEW_BLOCK
+    assert (
+        read_range(connect_nbd(cluster.attach_volume("first@daily")), 0, BLOCK_BYTES) == NEW_BLOCK
+    )
 
 
 def read_log(cluster, name):

@@ -10,7 +10,7 @@ namespace {
 
 /// A nonzero id in `key` replaces its part of `name`, unless the leader runs release 0.1.0.
 void request_target(MonitorChannel& monitors, const ExportKey& key, const std::string& name,
-                    Callback<proto::VolumeInfo> callback) {
+                    bool is_name_saved, Callback<proto::VolumeInfo> callback) {
   if (!is_snapshot_name(name)) {
     proto::GetVolumeRequest request;
     request.set_name(name);
@@ -20,6 +20,7 @@ void request_target(MonitorChannel& monitors, const ExportKey& key, const std::s
   }
   // The monitors record no attachment of a snapshot. With this epoch they send no map either.
   proto::AttachVolumeRequest request = build_attach_request(key, name);
+  request.set_is_name_saved(is_name_saved);
   request.set_known_epoch(std::numeric_limits<Epoch>::max());
   monitors.call_method(
       kAttachVolume, request, kGatewayRequestTimeout,
@@ -40,13 +41,18 @@ proto::AttachVolumeRequest build_attach_request(const ExportKey& key, const std:
 
 void find_target(MonitorChannel& monitors, const std::string& name,
                  Callback<proto::VolumeInfo> callback) {
-  request_target(monitors, {}, name, std::move(callback));
+  request_target(monitors, {}, name, /*is_name_saved=*/false, std::move(callback));
+}
+
+void find_legacy_snapshot(MonitorChannel& monitors, const std::string& saved_name,
+                          Callback<proto::VolumeInfo> callback) {
+  request_target(monitors, {}, saved_name, /*is_name_saved=*/true, std::move(callback));
 }
 
 void find_target(MonitorChannel& monitors, const ExportKey& key, const std::string& former_name,
                  Callback<proto::VolumeInfo> callback) {
   request_target(
-      monitors, key, former_name,
+      monitors, key, former_name, /*is_name_saved=*/false,
       [key, former_name, callback = std::move(callback)](Result<proto::VolumeInfo> target) mutable {
         if (target && get_export_key(*target) != key) {
           target = make_error(ErrorCode::kNotFound, "'{}' was replaced", former_name);

@@ -67,6 +67,10 @@ bool has_lock(const proto::ExportRecord& record, std::uint64_t lock_id) {
   return record.gateway().lock_id() == 0 || record.gateway().lock_id() == lock_id;
 }
 
+bool has_had_name(const proto::VolumeRecord& volume, const std::string& name) {
+  return volume.name() == name || std::ranges::count(volume.former_names(), name) > 0;
+}
+
 Result<void> check_legacy_address(const ChangeDraft& draft, const proto::VolumeRecord& volume,
                                   const std::string& gateway_name) {
   if (!draft.is_finalized() || draft.get_caller().release == Release::kCurrent) {
@@ -74,7 +78,8 @@ Result<void> check_legacy_address(const ChangeDraft& draft, const proto::VolumeR
   }
   for (const auto& [volume_id, other] : draft.get_state().get_volumes()) {
     const proto::ExportRecord* record = find_export_session(other, gateway_name);
-    if (record != nullptr && record->legacy_name() == volume.name() &&
+    if (record != nullptr &&
+        (record->legacy_name() == volume.name() || has_had_name(other, volume.name())) &&
         volume_id != volume.volume_id()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{} runs release 0.1.0, and would serve volume '{}' at the address of "

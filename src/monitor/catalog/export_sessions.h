@@ -21,6 +21,9 @@ proto::ExportRecord* find_export_session(proto::VolumeRecord& volume,
 /// Returns whether the session belongs to the runtime directory with `lock_id`.
 bool has_lock(const proto::ExportRecord& record, std::uint64_t lock_id);
 
+/// Returns whether `name` is the present name of `volume` or one of its former_names.
+bool has_had_name(const proto::VolumeRecord& volume, const std::string& name);
+
 /// Fails if the draft's caller is a gateway of release 0.1.0, which derives an address from the
 /// volume's name, and the clients of a renamed volume on it still use that address.
 Result<void> check_legacy_address(const ChangeDraft& draft, const proto::VolumeRecord& volume,

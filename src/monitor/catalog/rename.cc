@@ -8,6 +8,8 @@
 namespace kobalt {
 namespace {
 
+constexpr int kMaxFormerNameCount = 16;
+
 Result<void> validate_rename(const ChangeDraft& draft, const proto::VolumeRecord& volume,
                              const std::string& new_name) {
   if (draft.find_volume(new_name) != nullptr) {
@@ -54,6 +56,10 @@ void rename_origins(ChangeDraft& draft, const proto::VolumeRecord& parent) {
 }  // namespace
 
 void change_name(ChangeDraft& draft, proto::VolumeRecord& volume, const std::string& name) {
+  if (volume.former_names_size() == kMaxFormerNameCount) {
+    volume.mutable_former_names()->DeleteSubrange(0, 1);
+  }
+  volume.add_former_names(volume.name());
   volume.set_name(name);
   rename_origins(draft, volume);
 }

@@ -4,6 +4,7 @@
 
 #include "base/mutation.h"
 #include "monitor/catalog/catalog.h"
+#include "monitor/catalog/export_sessions.h"
 #include "protocol/messages/layer_codec.h"
 #include "protocol/messages/monitor_methods.h"
 
@@ -56,6 +57,15 @@ Result<proto::SnapshotRecord*> load_ready_snapshot(const ChangeDraft& draft, con
           return find_ready_snapshot(volume, name.snapshot, request.snapshot_id());
         });
   });
+}
+
+/// Returns whether the name of `volume` may have denoted another volume before a rename or a move
+/// to the trash.
+bool is_name_reused(const ChangeDraft& draft, const proto::VolumeRecord& volume) {
+  return !volume.former_names().empty() ||
+         std::ranges::any_of(draft.get_state().get_volumes(), [&](const auto& entry) {
+           return entry.first != volume.volume_id() && has_had_name(entry.second, volume.name());
+         });
 }
 
 /// Like update_volume. `edit` also receives the name of the request's snapshot.
@@ -300,6 +310,12 @@ Result<proto::AttachVolumeReply> attach_snapshot(const ChangeDraft& draft,
   const Result<proto::SnapshotRecord*> snapshot = load_ready_snapshot(draft, request, volume);
   if (!snapshot) {
     return forward_error(snapshot);
+  }
+  if (request.is_name_saved() && is_name_reused(draft, volume)) {
+    return make_error(
+        ErrorCode::kNotFound,
+        "'{}' may have named another volume's snapshot when it was attached; attach it again",
+        request.name());
   }
   proto::AttachVolumeReply reply;
   reply.set_was_clean(true);
