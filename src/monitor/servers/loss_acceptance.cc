@@ -248,11 +248,14 @@ ServerSet LossAcceptance::select_writable(const ServerSet& servers,
 Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
     ChangeDraft& draft, std::uint64_t outage_token, const proto::AcceptLossRequest& request) {
   const bool has_unrecorded_copy = !list_orphaned_copies().empty();
+  const std::uint32_t starting_count =
+      std::max(tracker_.count_starting_servers(), has_unrecorded_copy ? 1U : 0U);
   if (!request.is_dry_run() &&
-      (request.outage_token() != outage_token || is_salvaging() || has_unrecorded_copy)) {
-    return make_error(ErrorCode::kConflict,
-                      "the servers' states or the leader changed during the command, or an earlier "
-                      "one is still running; see `kobalt status` and try again");
+      (request.outage_token() != outage_token || is_salvaging() || starting_count > 0)) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the servers' states or the leader changed during the command, a server is "
+        "starting, or an earlier command is still running; see `kobalt status` and try again");
   }
   const Result<std::vector<PartitionId>> partition_ids = select_partitions(request);
   if (!partition_ids) {
@@ -307,8 +310,7 @@ Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
     }
   }
   reply.set_merging_partition_count(salvaged_rows_.size());
-  reply.set_starting_server_count(
-      std::max(tracker_.count_starting_servers(), has_unrecorded_copy ? 1U : 0U));
+  reply.set_starting_server_count(starting_count);
   return reply;
 }
 

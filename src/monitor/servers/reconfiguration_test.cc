@@ -222,6 +222,15 @@ TEST_F(ReconfigurationTest, AcceptedLossOfAllCopiesRestartsOnLiveServer) {
   EXPECT_EQ(get_row(), (PartitionRow{.replicas = {4}}));
 }
 
+TEST_F(ReconfigurationTest, LossIsNotAcceptedWhileAServerRegisters) {
+  advance_time(5s, {1, 2, 3});
+  tracker.record_registration_attempt(1);
+  ASSERT_EQ(get_error_code(commit_loss()), ErrorCode::kConflict);
+  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 3}}));
+  advance_time(30s, {1, 2, 3});
+  EXPECT_TRUE(commit_loss()) << "the registration attempt has expired";
+}
+
 TEST_F(ReconfigurationTest, SingleReplicaGetsSecondOnLiveServerWithoutPlan) {
   set_row({.replicas = {1}});
   advance_time(5s, {2, 3, 4, 5, 6});
