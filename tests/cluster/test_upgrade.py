@@ -455,6 +455,21 @@ def test_server_with_an_absent_disk_may_not_go_back(start_previous_cluster, prev
     assert count_formats(cluster) == format_count
 
 
+def test_absent_disk_of_a_replaced_server_prevents_no_stop(start_previous_cluster):
+    cluster = start_previous_cluster(servers=5, disks=2, monitors=1, rebuild_delay="10s")
+    cluster.create_volume("disk", VOLUME_BYTES)
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, "monitor-1", "server-1")
+    cluster.wait_until_healthy()
+    command_line = get_command_line(cluster, "server-1")
+    cluster.stop_processes("server-1")
+    cluster.get_disk_paths("server-1")[0].unlink()
+    with run_server(command_line, cluster.directory / "logs/server-1.log"):
+        cluster.wait_for_problem("server 1: .*disk .* is offline")
+    cluster.wait_until_healthy()
+    cluster.run_kobalt("server", "ok-to-stop", 1)
+
+
 def test_gateway_that_returned_to_the_previous_release_is_up(start_cluster, previous):
     def get_gateway_states():
         return [

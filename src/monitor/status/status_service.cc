@@ -193,7 +193,8 @@ proto::CheckStopReply StatusService::check_stop(const ServerIdSet& server_ids,
       hosts.push_back(address->host);
     }
     // Release 0.1.0 formats a disk that has missed an incarnation of its server.
-    if (!sources_.state.is_finalized() && sources_.tracker.get_view(server_id).has_absent_disk()) {
+    if (!sources_.state.is_finalized() && sources_.state.get_partition_count(server_id) > 0 &&
+        sources_.tracker.get_view(server_id).has_absent_disk()) {
       reply.set_objection(
           fmt::format("server {} has an absent disk, which the previous release would format; wait "
                       "until the disk has returned or has been rebuilt",

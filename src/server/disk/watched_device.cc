@@ -94,7 +94,9 @@ void WatchedDevice::finish_operation(std::size_t index, Result<void> result) {
       unqueued_sum_.cost += operation.cost;
     }
   }
-  completion_time_ = now;
+  if (result) {
+    completion_time_ = now;
+  }
   progress_time_ = now;
   progress_running_time_ = running_time_;
   if (operation.callback) {

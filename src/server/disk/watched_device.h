@@ -44,7 +44,7 @@ class WatchedDevice final : public BlockDevice {
   /// Returns the recent time of a small read or write. Queueing does not add to it, so a busy
   /// device does not appear slower than an idle one.
   [[nodiscard]] Duration get_latency() const { return latency_; }
-  /// Returns the time since the device last completed an operation.
+  /// Returns the time since the device last completed an operation without an error.
   [[nodiscard]] Duration get_silence() const { return loop_.get_time() - completion_time_; }
 
  private:

@@ -44,6 +44,14 @@ TEST_F(WatchedDeviceTest, FailsOperationsOfHungDeviceAndStaysBusyUntilTheyEnd) {
   EXPECT_EQ(outcomes, std::vector{std::optional(ErrorCode::kIoError)});
 }
 
+TEST_F(WatchedDeviceTest, FailedOperationsDoNotEndTheSilence) {
+  scheduler.run_for(3500ms);
+  EXPECT_LT(device.get_silence(), 1s);
+  disk.get_conditions().read_error_probability = 1;
+  scheduler.run_for(3s);
+  EXPECT_GT(device.get_silence(), 3s);
+}
+
 TEST_F(WatchedDeviceTest, PauseOfProcessIsNoHang) {
   read_repeatedly();
   loop.set_paused(true);
