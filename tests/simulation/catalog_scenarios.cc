@@ -146,6 +146,68 @@ void override_quorum_twice(Scheduler& scheduler) {
                     "no volume id is issued twice");
 }
 
+/// Confirms `method` and returns in the middle of the servers' exchange of their commit ids.
+void start_commit_exchange(Simulation& simulation, const decltype(kOverrideQuorum)& method) {
+  OperatorNode& operator_node = simulation.cluster.get_operator();
+  simulation.scheduler.run_for(20s);
+  proto::RecoverClusterRequest request;
+  simulation.cluster.wait_until("the leader asks for a confirmation", [&] {
+    const auto reply = operator_node.execute_request(method);
+    request.set_outage_token(reply.outage_token());
+    return reply.has_outage_token();
+  });
+  operator_node.send_request(method, request, [](const auto&) {});
+  simulation.scheduler.run_for(3s);
+}
+
+void restart_monitors_during_override(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 2 * kWitnessCount));
+  scheduler.run_for(5s);
+  simulation.cluster.get_operator().create_volume("early", kChunkBytes);
+  const proto::CommitSets sets = read_etcd_state(simulation).get_commits().sets();
+  for (const ServerId server_id : sets.witness_ids()) {
+    simulation.cluster.get_server(server_id).lose_power();
+  }
+  for (int count = 0; count < 2; ++count) {
+    start_commit_exchange(simulation, kOverrideQuorum);
+    restart_monitors(simulation);
+  }
+  override_commit_quorum(simulation);
+  simulation.cluster.get_operator().fetch_volume("early");
+  simulation.cluster.get_operator().create_volume("new", kChunkBytes);
+  simulation.require_convergence();
+}
+
+void restart_monitors_during_recovery(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 3));
+  lose_recent_volume(simulation);
+  simulation.cluster.get_server(1).start_process();
+  start_commit_exchange(simulation, kRecoverCluster);
+  restart_monitors(simulation);
+  require_recent_volume(simulation);
+}
+
+/// The servers that the override has excluded are a majority, and know no later commit.
+void restore_etcd_to_unfinished_override(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 3));
+  Cluster& cluster = simulation.cluster;
+  scheduler.run_for(5s);
+  cluster.get_server(2).lose_power();
+  cluster.get_server(3).lose_power();
+  start_commit_exchange(simulation, kOverrideQuorum);
+  const SimulatedEtcd::Entries backup = cluster.get_etcd().get_entries();
+  override_commit_quorum(simulation);
+  cluster.get_operator().create_volume("recent", kChunkBytes);
+
+  cluster.get_server(1).lose_power();
+  cluster.get_etcd().restore_entries(backup);
+  restart_monitors(simulation);
+  cluster.get_server(2).start_process();
+  cluster.get_server(3).start_process();
+  require_condition(!try_creation(simulation, "other"), "the restored state gets no quorum");
+  require_recent_volume(simulation);
+}
+
 /// A new leader counts a new disk, although nothing has been requested since its registration.
 void count_replaced_disk_after_failover(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 3));
@@ -353,6 +415,9 @@ std::vector<Scenario> list_catalog_scenarios() {
           {"recover_without_latest_archive", recover_without_latest_archive},
           {"start_round_after_recovery", start_round_after_recovery},
           {"override_quorum_twice", override_quorum_twice},
+          {"restart_monitors_during_override", restart_monitors_during_override},
+          {"restart_monitors_during_recovery", restart_monitors_during_recovery},
+          {"restore_etcd_to_unfinished_override", restore_etcd_to_unfinished_override},
           {"count_replaced_disk_after_failover", count_replaced_disk_after_failover},
           {"lose_index_page_of_archive", lose_index_page_of_archive},
           {"lose_every_witness", lose_every_witness},

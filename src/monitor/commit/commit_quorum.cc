@@ -271,6 +271,11 @@ std::optional<proto::CommitSets> CommitQuorum::propose_sets(ServerPredicate lose
 }
 
 std::string CommitQuorum::describe_outage() const {
+  if (const proto::CommitSets& sets = commits_.previous_sets();
+      !sets.voter_ids().empty() && sets.witness_ids().empty()) {
+    return "no commit quorum: an override of the quorum was interrupted; start every server that "
+           "is not lost, and repeat `kobalt cluster accept-loss --confirm-data-loss`";
+  }
   std::vector<ServerId> missing_ids;
   for (const auto& [server_id, entry] : state_.get_map().servers) {
     const bool is_missing =

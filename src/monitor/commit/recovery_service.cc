@@ -39,6 +39,18 @@ void restrict_voters(proto::StateChange& snapshot, const absl::btree_set<ServerI
       state, sets, [&](ServerId server_id) { return server_ids.contains(server_id); });
 }
 
+/// Returns `snapshot` with previous sets that have no witness, and so no quorum. No term can begin
+/// on it, also if it is restored from a backup; only another override continues from it.
+proto::StateChange build_provisional_state(proto::StateChange snapshot, const ClusterMap& map) {
+  proto::CommitSets sets;
+  for (const auto& [server_id, entry] : map.servers) {
+    sets.add_voter_ids(server_id);
+  }
+  sets.set_needs_majority(true);
+  *snapshot.mutable_commit_history()->mutable_previous_sets() = std::move(sets);
+  return snapshot;
+}
+
 void log_recovery(RecoveryPlan& plan, const AuditAuthor& author) {
   if (get_stated_schema(plan.snapshot) == Release::kPrevious) {
     return;
@@ -131,7 +143,16 @@ void RecoveryService::start_attempt(RecoveryPlan plan, Responder responder,
   log_recovery(plan, author);
   const Duration timeout = plan.snapshot.has_commit_history() ? kExchangeTimeout : Duration::zero();
   attempt_ = {std::move(plan), std::move(responder)};
-  timer_.start(timeout, [this] { finish_attempt(); });
+  const auto start_exchange = [this, timeout] {
+    timer_.start(timeout, [this] { finish_attempt(); });
+  };
+  if (pipeline_.is_marked_stale()) {
+    start_exchange();
+    return;
+  }
+  // etcd must list the new id before a server stores it, or the next leader would mark it as stale.
+  pipeline_.write_provisional_state(
+      build_provisional_state(attempt_->plan.snapshot, state_.get_map()), start_exchange);
 }
 
 Result<proto::CommitOrder> RecoveryService::handle_poll(const proto::CommitReport& report) {

@@ -78,6 +78,19 @@ void TransactionPipeline::replace_state(const proto::StateChange& snapshot, Task
   schedule_step();
 }
 
+void TransactionPipeline::write_provisional_state(const proto::StateChange& snapshot,
+                                                  Task completion) {
+  replace_state(snapshot, [this, completion = std::move(completion)]() mutable {
+    has_provisional_state_ = true;
+    if (!pending_) {
+      pending_ = PendingCommit();
+    }
+    mark_stalled();
+    completion();
+    finish_step();
+  });
+}
+
 bool TransactionPipeline::has_batch() const {
   // Map operations wait for a policy, so that both share an epoch and neither starves the other.
   return policy_ || !get_queue(Scope::kRecords).empty() || !get_queue(Scope::kQuery).empty() ||
@@ -100,14 +113,14 @@ void TransactionPipeline::run_step() {
       is_established_ && !is_marked_stale() &&
       (checkpoint_ || stores_.log.is_snapshot_due(state_.get_catalog_totals().record_bytes));
   if (replacement_) {
-    replacement_();
-  } else if (stale_reason_ != state_.get_stale_reason()) {
+    std::exchange(replacement_, nullptr)();
+  } else if (!has_provisional_state_ && stale_reason_ != state_.get_stale_reason()) {
     stall_timer_.cancel();
     pending_.reset();
     Batch batch;
     batch.change.set_stale_reason(stale_reason_);
     write_batch(std::move(batch));
-  } else if (pending_ && pending_->has_quorum) {
+  } else if (!has_provisional_state_ && pending_ && pending_->has_quorum) {
     stall_timer_.cancel();
     is_established_ = true;
     apply_batch(std::exchange(pending_, std::nullopt).value().batch);

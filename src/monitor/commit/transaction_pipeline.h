@@ -83,6 +83,9 @@ class TransactionPipeline {
 
   /// Commits `snapshot` in place of the whole log, after which the pipeline runs nothing more.
   void replace_state(const proto::StateChange& snapshot, Task completion);
+  /// Like replace_state(), but the pipeline then stalls until replace_state() is called: it keeps
+  /// the leadership, answers queries from the previous state and writes no change.
+  void write_provisional_state(const proto::StateChange& snapshot, Task completion);
 
  private:
   struct Batch {
@@ -136,6 +139,8 @@ class TransactionPipeline {
   /// The epoch for which the commit sets were last considered.
   Epoch sets_epoch_ = 0;
   bool is_established_ = false;
+  /// The log no longer holds `state_`, so no change of `state_` may be appended.
+  bool has_provisional_state_ = false;
   /// While set, the log has an operation in progress or a step is scheduled.
   bool is_busy_ = false;
   /// Batches and parts of a checkpoint alternate.
