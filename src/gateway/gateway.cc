@@ -58,20 +58,20 @@ void resume_and_attach(const proto::VolumeInfo& target, const proto::AttachExpor
 /// to an attach was lost.
 void resume_and_detach(const proto::VolumeInfo& target, std::uint64_t start_sequence,
                        ExportTable& exports, ExportCallback callback) {
-  if (is_later_attachment(exports.get_attach_sequence(get_export_key(target)), start_sequence)) {
-    callback(make_error(ErrorCode::kFenced, "'{}' was attached after start_sequence={}",
-                        target.name(), start_sequence));
-    return;
-  }
-  resume_unless_exported(target, exports,
-                         [&exports, key = get_export_key(target), callback = std::move(callback)](
-                             const Result<proto::ExportInfo>& resumed) mutable {
-                           if (resumed) {
-                             detach_if_exported(key, exports, std::move(callback));
-                           } else {
-                             callback(resumed);
-                           }
-                         });
+  resume_unless_exported(
+      target, exports,
+      [&exports, target, start_sequence,
+       callback = std::move(callback)](const Result<proto::ExportInfo>& resumed) mutable {
+        const ExportKey key = get_export_key(target);
+        if (!resumed) {
+          callback(resumed);
+        } else if (is_later_attachment(exports.get_attach_sequence(key), start_sequence)) {
+          callback(make_error(ErrorCode::kFenced, "'{}' was attached after start_sequence={}",
+                              target.name(), start_sequence));
+        } else {
+          detach_if_exported(key, exports, std::move(callback));
+        }
+      });
 }
 
 tl::unexpected<Error> make_abandonment_error() {

@@ -89,9 +89,13 @@ void HeartbeatSender::save_known_state() {
     record.set_is_finalized(context_.view.is_finalized());
     record.set_epoch(context_.view.get_epoch());
     record.set_generation_revision(context_.view.get_generation_revision());
-    context_.partitions.record_left_partitions();
-    // An error ends the incarnation.
-    disk.save_record([](const Result<void>& /*result*/) {});
+    const DiskList changed_disks = context_.partitions.record_left_partitions()
+                                       ? context_.assignment.get_disks()
+                                       : DiskList{&disk};
+    for (Disk* changed_disk : changed_disks) {
+      // An error ends the incarnation.
+      changed_disk->save_record();
+    }
   }
 }
 

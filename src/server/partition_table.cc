@@ -121,9 +121,9 @@ void PartitionTable::fail_outdated_copies() {
   }
 }
 
-void PartitionTable::record_left_partitions() {
+bool PartitionTable::record_left_partitions() {
   if (!view_.is_finalized()) {
-    return;
+    return false;
   }
   std::string bitmap;
   for (PartitionId partition_id = 0; partition_id < is_member_.size(); ++partition_id) {
@@ -131,10 +131,15 @@ void PartitionTable::record_left_partitions() {
       set_partition(bitmap, partition_id, true);
     }
   }
+  bool is_outdated = false;
   for (Disk* disk : assignment_.get_disks()) {
-    disk->get_record().set_epoch(followed_epoch_);
-    disk->get_record().set_left_partitions(bitmap);
+    proto::DiskRecord& record = disk->get_record();
+    is_outdated |=
+        record.left_partitions() != bitmap || spans_recovery(record.epoch(), followed_epoch_);
+    record.set_epoch(followed_epoch_);
+    record.set_left_partitions(bitmap);
   }
+  return is_outdated;
 }
 
 std::vector<RowChange> PartitionTable::restart_partitions(

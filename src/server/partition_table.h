@@ -37,8 +37,9 @@ class PartitionTable {
   void hold_partitions(std::span<const PartitionId> partition_ids);
 
   /// Puts the followed epoch and the partitions that the server has left into the record of every
-  /// disk, without saving it.
-  void record_left_partitions();
+  /// disk. Returns whether all must be saved, because a start from any older one would misjudge
+  /// which copies are outdated.
+  [[nodiscard]] bool record_left_partitions();
 
   /// Returns how many rows of the whole map the last follow_map found changed, or 0 for the first.
   [[nodiscard]] std::uint32_t get_changed_row_count() const { return changed_row_count_; }

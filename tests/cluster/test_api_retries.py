@@ -389,6 +389,30 @@ def test_repeated_snapshot_detach_spares_only_a_later_attachment(start_cluster, 
         connect_nbd(uris["unchanged"])
 
 
+def test_repeated_snapshot_detach_spares_an_attachment_that_is_being_restored(cluster, api):
+    def send_detach():
+        return send_with_key(
+            api, "POST /v1/volumes/disk/snapshots/daily/detach", gateway="gateway-1"
+        )
+
+    cluster.create_and_attach_volume(MIB)
+    cluster.run_kobalt("snapshot", "create", "disk@daily")
+    uri = cluster.attach_volume("disk@daily")
+    cluster.stop_processes("gateway-1")
+    assert send_detach() == 503
+    cluster.start_processes("gateway-1")
+    wait_for_export(uri).shutdown()
+    cluster.run_kobalt("volume", "detach", "disk@daily")
+    uri = cluster.attach_volume("disk@daily")
+    cluster.stop_processes("gateway-1")
+    with ThreadPoolExecutor() as executor:
+        repetition = executor.submit(wait_until, lambda: send_detach() == 200, "it succeeds")
+        time.sleep(0.2)
+        cluster.start_processes("gateway-1")
+        repetition.result()
+    assert read_range(connect_nbd(uri), 0, MIB) == bytes(MIB)
+
+
 def test_repeated_forced_snapshot_detach_spares_only_a_later_grant(start_cluster):
     cluster = start_cluster(servers=3, restricted_gateways=True)
     api = ApiClient(cluster)

@@ -1,5 +1,7 @@
 """A confirmed recovery from a state that predates the moves of partitions."""
 
+import contextlib
+import fcntl
 import shutil
 
 import pytest
@@ -125,4 +127,32 @@ def test_accept_loss_merges_the_copies_of_a_lost_move(cluster):
     report = cluster.query_json("cluster", "accept-loss", "--confirm-data-loss")
     assert report["salvaged_partition_count"] == 1
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
+    cluster.check_replicas_identical()
+
+
+def test_late_first_disks_fail_no_copy_after_a_recovery(start_cluster):
+    late_names = ("server-1", "server-2")
+    cluster = start_cluster(servers=3, disks=2, disk_size="64M", partitions=64)
+    cluster.run_dev("add", "--servers=4")
+    # Drained servers are no witnesses, which would save the archive on every disk.
+    cluster.run_kobalt("server", "drain", 1, 2)
+    cluster.wait_until_healthy()
+    write_range(connect_nbd(cluster.create_and_attach_volume(MIB)), 0, NEW_BLOCK)
+    cluster.kill_processes("etcd-1", "monitor-1")
+    shutil.rmtree(cluster.directory / "etcd-1")
+    cluster.try_start_processes("etcd-1", "monitor-1", "--timeout=3s")
+    cluster.wait_for_status_error("cluster recover")
+    cluster.run_kobalt("cluster", "recover")
+    cluster.wait_until_healthy()
+    cluster.run_kobalt("server", "undrain", 1, 2)
+    cluster.wait_until_healthy()
+
+    cluster.kill_processes(*late_names)
+    with contextlib.ExitStack() as locks:
+        paths = [cluster.get_disk_paths(name)[0] for name in late_names]
+        for path in paths:
+            fcntl.flock(locks.enter_context(path.open()), fcntl.LOCK_EX)
+        cluster.start_processes(*late_names)
+        for path in paths:
+            cluster.wait_for_problem(f"disk {path} is offline")
     cluster.check_replicas_identical()
