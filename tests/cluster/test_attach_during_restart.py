@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import socket
 import subprocess
 import time
 
@@ -14,6 +15,12 @@ from verified_load import NEW_BLOCK, connect_nbd, wait_for_export, write_range
 
 def get_volume(cluster):
     return cluster.query_json("volume", "info", "disk")
+
+
+def accepts_commands(cluster):
+    path = cluster.read_config()["runtime_directory"] + "/gateway-1/control.sock"
+    with socket.socket(socket.AF_UNIX) as connection:
+        return connection.connect_ex(path) == 0
 
 
 def test_attach_before_the_restoration_changes_no_export(start_cluster):
@@ -29,6 +36,7 @@ def test_attach_before_the_restoration_changes_no_export(start_cluster):
         cluster.stop_processes("gateway-1")
         cluster.stop_processes("monitor-1")
         cluster.try_start_processes("gateway-1", "--timeout=1s")
+        wait_until(lambda: accepts_commands(cluster), "the gateway listens")
         attaches = [cluster.start_kobalt("volume", "attach", name) for name in names]
         cluster.start_processes("monitor-1")
         *volume_statuses, _ = [attach.wait(TIMEOUT_SECONDS) for attach in attaches]
@@ -83,4 +91,5 @@ def test_remote_attach_is_not_refused_because_of_its_own_attachment(start_cluste
         cluster.kill_processes("gateway-1")
         cluster.resume_processes(*server_names)
         cluster.start_processes("gateway-1")
-        assert "is attached to" not in attach.stderr.read()
+        _, error_text = attach.communicate(timeout=TIMEOUT_SECONDS)
+        assert attach.returncode == 0, error_text
