@@ -37,6 +37,23 @@ void NonmemberCopyFinder::add_to_report(proto::PartitionReport& report) {
 
 // The rows that a server left before the first volume existed have empty copies without a record.
 void NonmemberCopyFinder::check_copies(Disk& disk, const std::vector<PartitionId>& partition_ids) {
+  // The digests include a deleted volume until its deletion ends. The next report then checks
+  // again.
+  for (const VolumeId volume_id : disk.get_store().list_volumes()) {
+    const std::pair deletion(disk.get_index(), volume_id);
+    if (context_.view.is_deleted(volume_id) && !ended_deletions_.contains(deletion)) {
+      disk.get_store().delete_volume(
+          volume_id,
+          context_.lifetime.guard([this, deletion, partition_ids](const Result<void>& /*result*/) {
+            ended_deletions_.insert(deletion);
+            for (const PartitionId partition_id : partition_ids) {
+              contents_.erase(partition_id);
+            }
+            context_.partitions.invalidate_report();
+          }));
+      return;
+    }
+  }
   disk.get_store().get_partition_digests(
       partition_ids,
       context_.lifetime.guard([this, partition_ids](const Result<std::vector<Digest>>& digests) {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "server/replica_context.h"
@@ -26,6 +28,8 @@ class NonmemberCopyFinder {
 
   const ReplicaContext& context_;
   absl::btree_map<PartitionId, Content> contents_;
+  /// By disk index. A deletion that leaves chunks on a damaged disk delays the check only once.
+  absl::btree_set<std::pair<std::uint16_t, VolumeId>> ended_deletions_;
 };
 
 }  // namespace kobalt

@@ -3,9 +3,10 @@
 import contextlib
 import fcntl
 import shutil
+import time
 
 import pytest
-from dev_cluster import BLOCK_BYTES, MIB, wait_until
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, wait_until
 from verified_load import NEW_BLOCK, connect_nbd, write_range
 
 OPTIONS = {"disks": 1, "disk_size": "64M", "partitions": 1}
@@ -109,7 +110,8 @@ def test_copy_that_was_retained_after_a_lost_move_does_not_vote(cluster):
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
 
 
-def test_accept_loss_merges_the_copies_of_a_lost_move(cluster):
+def lose_move_to_new_servers(cluster):
+    """Leaves LATEST_BLOCK only in the unmerged copies of servers 5 and 6."""
     *drained_names, outdated = cluster.locate_replicas(0)
     former_witness = stop_witness_and_add_servers(cluster)
     drain_servers(cluster, drained_names)
@@ -122,12 +124,70 @@ def test_accept_loss_merges_the_copies_of_a_lost_move(cluster):
     cluster.try_start_processes(*drained_names, "--timeout=3s")
     wait_for_failed_copies(cluster, 2)
     cluster.try_start_processes(*cluster.get_names("server"), "--timeout=3s")
+    wait_for_unmerged_copies(cluster)
+
+
+def wait_for_unmerged_copies(cluster):
     for server_id in (5, 6):
         cluster.wait_for_problem(f"server {server_id} has 1 copies that .* has yet to merge")
+
+
+def test_accept_loss_merges_the_copies_of_a_lost_move(cluster):
+    lose_move_to_new_servers(cluster)
     report = cluster.query_json("cluster", "accept-loss", "--confirm-data-loss")
     assert report["salvaged_partition_count"] == 1
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
     cluster.check_replicas_identical()
+
+
+def test_removal_waits_for_the_merge_of_a_lost_move(cluster):
+    lose_move_to_new_servers(cluster)
+    for server_id in (5, 6):
+        cluster.run_kobalt("server", "remove", server_id)
+    # Exceeds the epoch interval, after which a server without partitions leaves the map.
+    time.sleep(3)
+    cluster.run_kobalt("cluster", "accept-loss", "--confirm-data-loss")
+    assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
+    wait_until(
+        lambda: not any(cluster.list_processes()[name]["pid"] for name in ("server-5", "server-6")),
+        "the removed servers have exited",
+    )
+
+
+def test_accept_loss_retains_a_lost_move_on_stopped_servers(cluster):
+    lose_move_to_new_servers(cluster)
+    cluster.stop_processes("server-5", "server-6")
+    wait_until(lambda: cluster.get_status().get("up_server_count") == 4, "both servers are down")
+    cluster.run_kobalt("cluster", "accept-loss", "--confirm-data-loss")
+    cluster.start_processes("server-5", "server-6")
+    wait_until(lambda: cluster.get_status().get("up_server_count") == 6, "all servers are up")
+    cluster.run_kobalt("cluster", "accept-loss", "--confirm-data-loss")
+    assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
+
+
+def test_volume_of_a_wiped_etcd_leaves_no_copy_to_merge(start_cluster, monkeypatch):
+    monkeypatch.delenv("KOBALT_FIXED_VOLUME_IDS")
+    cluster = start_cluster(servers=4, disks=1, disk_size="128M", partitions=64)
+    write_range(connect_nbd(cluster.create_and_attach_volume(MIB)), 0, NEW_BLOCK)
+    cluster.run_kobalt("volume", "detach", "disk")
+    old_names = cluster.get_names("server")
+    cluster.kill_processes(*cluster.get_names())
+    shutil.rmtree(cluster.directory / "etcd-1")
+    cluster.try_start_processes("etcd-1", "monitor-1", "gateway-1", "--timeout=3s")
+    cluster.run_dev("add", "--servers=3")
+    cluster.wait_until_healthy()
+    handle = connect_nbd(cluster.create_and_attach_volume(128 * CHUNK_BYTES, "other"))
+    for index in range(128):
+        write_range(handle, index * CHUNK_BYTES, LATEST_BLOCK)
+    cluster.run_kobalt("volume", "detach", "other")
+    new_names = set(cluster.get_names("server")) - set(old_names)
+    cluster.kill_processes(*new_names)
+    cluster.try_start_processes(*old_names, "--timeout=3s")
+    cluster.wait_for_status_error("cluster recover")
+    cluster.run_kobalt("cluster", "recover")
+    cluster.start_processes(*new_names)
+    wait_until(lambda: cluster.get_status().get("up_server_count") == 7, "all servers are up")
+    cluster.wait_until_healthy()
 
 
 def test_late_first_disks_fail_no_copy_after_a_recovery(start_cluster):

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/mutation.h"
+#include "protocol/messages/commit_methods.h"
 
 namespace kobalt {
 namespace {
@@ -25,11 +26,22 @@ std::vector<std::vector<ServerId>> list_retaining_servers(const ClusterState& st
   return servers;
 }
 
-absl::btree_set<PartitionId> list_unsalvaged_partitions(const ClusterState& state) {
+/// Returns whether the merge of the unsalvaged `copy` is deferred until its server is up, because
+/// it may be the target of a move that a recovery has lost.
+bool is_merge_deferred(const ClusterState& state, const ServerTracker& tracker, ReplicaKey copy) {
+  return spans_recovery(0, state.get_map().epoch) && !tracker.is_up(copy.server_id) &&
+         state.get_retained_copies().contains(copy);
+}
+
+absl::btree_set<PartitionId> list_unsalvaged_partitions(const ClusterState& state,
+                                                        const ServerTracker& tracker) {
   absl::btree_set<PartitionId> partition_ids;
   for (const auto& [server_id, entry] : state.get_map().servers) {
-    const auto& ids = state.get_servers().at(server_id).unsalvaged_partition_ids();
-    partition_ids.insert(ids.begin(), ids.end());
+    for (const PartitionId id : state.get_servers().at(server_id).unsalvaged_partition_ids()) {
+      if (!is_merge_deferred(state, tracker, {server_id, id})) {
+        partition_ids.insert(id);
+      }
+    }
   }
   return partition_ids;
 }
@@ -50,15 +62,17 @@ void set_unsalvaged_copy(ChangeDraft& draft, ReplicaKey copy, bool is_unsalvaged
   }
 }
 
-/// Records that exactly the copies of `server_ids` remain to be merged.
-void set_unsalvaged_copies(ChangeDraft& draft, PartitionId partition_id,
-                           const std::vector<ServerId>& server_ids) {
+/// Records that exactly the copies of `server_ids` and the deferred ones remain to be merged.
+void set_unsalvaged_copies(ChangeDraft& draft, const ServerTracker& tracker,
+                           PartitionId partition_id, const std::vector<ServerId>& server_ids) {
   if (!draft.is_finalized() || is_mutated("salvage_forgets_remaining_copies")) {
     return;
   }
   for (const auto& [server_id, entry] : draft.get_state().get_map().servers) {
-    set_unsalvaged_copy(draft, {server_id, partition_id},
-                        absl::c_linear_search(server_ids, server_id));
+    const bool remains = absl::c_linear_search(server_ids, server_id);
+    if (remains || !is_merge_deferred(draft.get_state(), tracker, {server_id, partition_id})) {
+      set_unsalvaged_copy(draft, {server_id, partition_id}, remains);
+    }
   }
 }
 
@@ -117,7 +131,7 @@ bool LossAcceptance::has_lost_majority(PartitionId partition_id) const {
 Result<std::vector<PartitionId>> LossAcceptance::select_partitions(
     const proto::AcceptLossRequest& request) const {
   const std::size_t partition_count = state_.get_map().rows.size();
-  const absl::btree_set<PartitionId> unsalvaged = list_unsalvaged_partitions(state_);
+  const absl::btree_set<PartitionId> unsalvaged = list_unsalvaged_partitions(state_, tracker_);
   for (const PartitionId partition_id : request.partition_ids()) {
     if (partition_id >= partition_count) {
       return make_error(ErrorCode::kInvalidArgument, "partition {} is not below partition_count={}",
@@ -302,7 +316,7 @@ Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
       if (holders.servers.size() > holders.voter_count) {
         salvaged_rows_[partition_id] = std::move(row);
       } else {
-        set_unsalvaged_copies(draft, partition_id, {});
+        set_unsalvaged_copies(draft, tracker_, partition_id, {});
         if (has_lost_majority(partition_id)) {
           put_row(draft, partition_id, row.servers);
         }
@@ -381,7 +395,7 @@ void LossAcceptance::begin_merges(ChangeDraft& draft) {
   for (auto& [partition_id, row] : salvaged_rows_) {
     std::vector<ServerId> unsalvaged = row.waiting;
     unsalvaged.insert(unsalvaged.end(), row.servers.begin(), row.servers.end());
-    set_unsalvaged_copies(draft, partition_id, unsalvaged);
+    set_unsalvaged_copies(draft, tracker_, partition_id, unsalvaged);
     put_row(draft, partition_id, row.servers);
   }
   absl::erase_if(salvaged_rows_, [&](const auto& entry) {
@@ -397,7 +411,7 @@ void LossAcceptance::finish_round(ChangeDraft& draft) {
     if (writable.empty() || present.replicas != row.servers) {
       continue;
     }
-    set_unsalvaged_copies(draft, partition_id, row.waiting);
+    set_unsalvaged_copies(draft, tracker_, partition_id, row.waiting);
     // An id that was computed during the merges may be that of the content before them.
     draft.invalidate_content_ids();
     if (!row.waiting.empty() && !is_mutated("salvage_stops_at_three_copies")) {

@@ -66,7 +66,10 @@ void MembershipPolicy::update_members(ChangeDraft& draft, bool is_salvaging) {
   for (const auto& [server_id, entry] : state.get_map().servers) {
     const proto::ServerRecord& record = state.get_servers().at(server_id);
     const bool is_removing = record.membership() == proto::MEMBERSHIP_REMOVING;
-    if (is_removing && !is_salvaging && state.get_partition_count(server_id) == 0) {
+    const bool has_mergeable_copy = !record.unsalvaged_partition_ids().empty() &&
+                                    tracker_.get_view(server_id).liveness != Liveness::kDown;
+    if (is_removing && !is_salvaging && !has_mergeable_copy &&
+        state.get_partition_count(server_id) == 0) {
       spdlog::info("server {} leaves the map", server_id);
       draft.edit_record(server_id).set_is_removed(true);
       draft.remove_entry(server_id);
