@@ -1,5 +1,7 @@
 #include "admin/accept_loss.h"
 
+#include <tuple>
+
 #include "admin/polling.h"
 #include "admin/recovery.h"
 
@@ -104,7 +106,14 @@ Result<proto::AcceptLossReply> send_when_quiescent(Session& session,
 Result<proto::AcceptLossReply> accept_loss(Session& session, const AcceptLossOptions& options) {
   // The override cannot be undone, so the named partitions are validated before it.
   if (options.is_confirmed && !options.partition_ids.empty()) {
-    if (const auto dry_run = session.call_monitor(kAcceptLoss, make_dry_run(options)); !dry_run) {
+    auto dry_run = session.call_monitor(kAcceptLoss, make_dry_run(options));
+    if (get_error_code(dry_run) == ErrorCode::kFailedPrecondition) {
+      // A new leader does not know yet which servers are down. Without a commit quorum, a starting
+      // server cannot register, so a timeout is no error.
+      std::ignore = wait_until_quiescent(session, kReportTimeout);
+      dry_run = session.call_monitor(kAcceptLoss, make_dry_run(options));
+    }
+    if (!dry_run) {
       return forward_error(dry_run);
     }
   }

@@ -15,6 +15,16 @@ def test_invalid_partition_does_not_override_the_commit_quorum(start_cluster):
     assert cluster.query_json("volume", "info", "disk")["is_clean"]
 
 
+def test_named_partition_is_accepted_after_a_restart_of_the_leader(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, partitions=16)
+    cluster.create_volume("disk", MIB)
+    cluster.kill_processes("server-2", "server-3")
+    cluster.wait_for_problem("no commit quorum")
+    cluster.kill_processes("monitor-1")
+    cluster.try_start_processes("monitor-1", "--timeout=1s")
+    cluster.run_kobalt("cluster", "accept-loss", 5, "--confirm-data-loss")
+
+
 def test_disk_with_other_stalled_partitions_is_not_released(start_cluster, start_load):
     cluster = start_cluster(servers=3, partitions=64)
     load = start_load(cluster.create_and_attach_volume(32 * MIB))
