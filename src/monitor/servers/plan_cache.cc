@@ -18,6 +18,9 @@ constexpr double kMinPlannedFillFraction = 0.8;
 constexpr double kOverfullFraction = 0.87;
 /// No move advances while the planner runs, and an overfull server may miss writes all the time.
 constexpr Duration kOverfullPlanInterval = std::chrono::seconds(5);
+/// A full server with mostly incomplete copies gives up this share at a time, which frees space to
+/// complete the others.
+constexpr std::size_t kVacatedShareDivisor = 8;
 constexpr double kMarginStandardDeviations = 3;
 
 /// Returns the number of replicas of each server that has reached its limit.
@@ -115,7 +118,25 @@ bool PlanCache::is_overfull(ServerId server_id) const {
   const ServerView& view = tracker_.get_view(server_id);
   return tracker_.get_space(server_id).is_fuller_than(kOverfullFraction) &&
          !view.copy_states.empty() && !view.has_recovering_partition &&
-         view.copy_states.size() < state_.get_partition_count(server_id) / 2;
+         (view.copy_states.size() < state_.get_partition_count(server_id) / 2 ||
+          std::ranges::any_of(view.heartbeat.disks(), &proto::DiskState::is_full));
+}
+
+std::vector<PartitionId> PlanCache::select_copies_to_vacate(ServerId server_id) const {
+  std::vector<PartitionId> partition_ids;
+  if (!is_overfull(server_id)) {
+    return partition_ids;
+  }
+  for (const auto& [partition_id, copy_state] : tracker_.get_view(server_id).copy_states) {
+    partition_ids.push_back(partition_id);
+  }
+  const std::size_t member_count = state_.get_partition_count(server_id);
+  if (partition_ids.size() >= member_count / 2) {
+    // Sorted, so that further plans select the same copies until those have moved.
+    std::ranges::sort(partition_ids);
+    partition_ids.resize(std::max<std::size_t>(1, member_count / kVacatedShareDivisor));
+  }
+  return partition_ids;
 }
 
 PlanConstraints PlanCache::build_constraints(const Inputs& inputs) const {
@@ -123,12 +144,14 @@ PlanConstraints PlanCache::build_constraints(const Inputs& inputs) const {
                               .replica_limits = compute_replica_limits()};
   for (const auto& [server_id, revision] : inputs.vacating_servers) {
     const ServerView& view = tracker_.get_view(server_id);
-    const bool gives_up_incomplete = is_overfull(server_id);
+    for (const PartitionId partition_id : select_copies_to_vacate(server_id)) {
+      constraints.vacated_replicas.insert({server_id, partition_id});
+    }
     for (const PartitionId partition_id : view.draining_partitions) {
       constraints.vacated_replicas.insert({server_id, partition_id});
     }
     for (const auto& [partition_id, copy_state] : view.copy_states) {
-      if (gives_up_incomplete || tracker_.is_copy_lost(server_id, partition_id)) {
+      if (tracker_.is_copy_lost(server_id, partition_id)) {
         constraints.vacated_replicas.insert({server_id, partition_id});
       }
     }
@@ -162,7 +185,7 @@ absl::btree_map<ServerId, std::uint32_t> PlanCache::compute_replica_limits() con
     limit += count_replicas(room_bytes);
     // Small replicas are complete first, so the mean underestimates those still on their way. Until
     // they have arrived, only freed space raises a limit that the previous plan has reached.
-    if (const std::uint32_t* planned_count = find_value(limited_servers_, server_id);
+    if (const std::uint32_t* planned_count = find_value(filled_servers_, server_id);
         planned_count != nullptr &&
         (has_outdated_report(server_id) || !tracker_.get_view(server_id).copy_states.empty())) {
       const double freed_bytes = room_bytes - planned_room_bytes_.at(server_id);
@@ -195,10 +218,9 @@ bool PlanCache::has_limit_risen() const {
 
 bool PlanCache::is_overfull_plan_due(const Inputs& inputs) const {
   const auto has_unvacated_copy = [this](const auto& server) {
-    return is_overfull(server.first) &&
-           std::ranges::any_of(tracker_.get_view(server.first).copy_states, [&](const auto& copy) {
-             return !vacated_replicas_.contains({server.first, copy.first});
-           });
+    return std::ranges::any_of(select_copies_to_vacate(server.first), [&](PartitionId id) {
+      return !vacated_replicas_.contains({server.first, id});
+    });
   };
   return loop_.get_time() >= plan_end_time_ + kOverfullPlanInterval &&
          std::ranges::any_of(inputs.vacating_servers, has_unvacated_copy);
@@ -224,6 +246,13 @@ void PlanCache::start_planner(Inputs inputs) {
       lifetime_.guard([this, assignment, limits = constraints.replica_limits] {
         assignment_ = std::move(*assignment);
         limited_servers_ = find_limited_servers(assignment_, limits);
+        auto filled_servers = limited_servers_;
+        // A server that catches up can exceed its limit although it has room.
+        absl::erase_if(filled_servers, [this](const auto& server) {
+          return server.second <= state_.get_partition_count(server.first) &&
+                 !filled_servers_.contains(server.first);
+        });
+        filled_servers_ = std::move(filled_servers);
         plan_end_time_ = loop_.get_time();
         is_planning_ = false;
       }));

@@ -52,6 +52,8 @@ class PlanCache {
 
   [[nodiscard]] Inputs collect_inputs() const;
   [[nodiscard]] bool is_overfull(ServerId server_id) const;
+  /// Returns the incomplete copies that the server gives up because it is overfull.
+  [[nodiscard]] std::vector<PartitionId> select_copies_to_vacate(ServerId server_id) const;
   [[nodiscard]] PlanConstraints build_constraints(const Inputs& inputs) const;
   [[nodiscard]] absl::btree_map<ServerId, std::uint32_t> compute_replica_limits() const;
   /// An outdated report omits the new replicas, which would count as complete and empty.
@@ -71,6 +73,8 @@ class PlanCache {
   Assignment assignment_;
   /// The servers that `assignment_` fills to their limits, with their numbers of replicas.
   absl::btree_map<ServerId, std::uint32_t> limited_servers_;
+  /// Those of `limited_servers_` that reached their limits because a plan added replicas.
+  absl::btree_map<ServerId, std::uint32_t> filled_servers_;
   /// The room from which each server's latest limit was computed.
   absl::btree_map<ServerId, double> planned_room_bytes_;
   /// Those of the constraints of `assignment_`, or of the running planner.

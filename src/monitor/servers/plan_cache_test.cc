@@ -68,13 +68,25 @@ class ReplicaLimitTest : public MonitorFixture {
     report_copy(server_id, copy_state);
   }
 
-  /// Returns the number of replicas that the plan gives server 4.
-  std::ptrdiff_t count_planned_replicas() {
+  /// Returns a heartbeat that reports every copy of the server as incomplete.
+  proto::HeartbeatRequest make_incomplete_heartbeat(ServerId server_id, std::uint64_t used_bytes) {
+    proto::HeartbeatRequest heartbeat = make_heartbeat(server_id);
+    heartbeat.mutable_disks(0)->set_used_bytes(used_bytes);
+    for (PartitionId partition_id = 0; partition_id < kPartitionCount; ++partition_id) {
+      if (state.get_map().rows[partition_id].replicas.contains(server_id)) {
+        heartbeat.mutable_report()->add_incomplete(partition_id);
+      }
+    }
+    return heartbeat;
+  }
+
+  std::ptrdiff_t count_planned_replicas(ServerId server_id = 4) {
     while (cache.get_assignment() == nullptr) {
       scheduler.run_for(std::chrono::seconds(1));
     }
-    return std::ranges::count_if(*cache.get_assignment(),
-                                 [](const ServerSet& servers) { return servers.contains(4); });
+    return std::ranges::count_if(*cache.get_assignment(), [&](const ServerSet& servers) {
+      return servers.contains(server_id);
+    });
   }
 
   Scheduler scheduler{1};
@@ -114,6 +126,39 @@ TEST_F(ReplicaLimitTest, OverfullServerGivesUpCopyThatBecomesIncompleteLater) {
     count_planned_replicas();
     EXPECT_FALSE(cache.get_assignment()->at(partition_id).contains(4));
   }
+}
+
+TEST_F(ReplicaLimitTest, RepeatedPlansDoNotRaiseLimit) {
+  report_usage(4, 60 * kMiB, CopyState::kIncomplete);
+  for (int plan_index = 0; plan_index < 3; ++plan_index) {
+    cache.invalidate_plan();
+    EXPECT_EQ(count_planned_replicas(), first_planned_count);
+  }
+}
+
+TEST_F(ReplicaLimitTest, PlanDuringCatchUpDoesNotCapLaterLimits) {
+  const std::ptrdiff_t initial_count = count_planned_replicas(2);
+  tracker.record_heartbeat(make_incomplete_heartbeat(2, 50 * kMiB));
+  cache.invalidate_plan();
+  ASSERT_EQ(count_planned_replicas(2), initial_count);
+  report_usage(2, 50 * kMiB, CopyState::kIncomplete);
+  commit_edit([](ChangeDraft& draft) {
+    draft.edit_record(5).set_is_replaced(true);
+    update_weight(draft, 5);
+  });
+  EXPECT_GT(count_planned_replicas(2), initial_count + 50);
+}
+
+TEST_F(ReplicaLimitTest, MostlyIncompleteServerGivesUpAnEighthOnlyWithAFullDisk) {
+  for (const bool is_full : {false, true}) {
+    proto::HeartbeatRequest heartbeat = make_incomplete_heartbeat(4, 91 * kMiB);
+    heartbeat.mutable_disks(0)->set_is_full(is_full);
+    tracker.record_heartbeat(heartbeat);
+    EXPECT_EQ(first_planned_count - count_planned_replicas(),
+              is_full ? first_planned_count / 8 : 0);
+  }
+  scheduler.run_for(std::chrono::seconds(10));
+  EXPECT_NE(cache.get_assignment(), nullptr);
 }
 
 }  // namespace
