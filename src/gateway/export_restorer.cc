@@ -31,6 +31,13 @@ ExportRestorer::ExportRestorer(EventLoop& loop, MonitorChannel& monitors, Gatewa
   resume_volumes("");
 }
 
+bool ExportRestorer::has_legacy_snapshot(const std::string& name) const {
+  return !is_complete() &&
+         std::ranges::any_of(host_.list_snapshot_exports(), [&](const proto::LocalExport& state) {
+           return state.name() == name && !state.has_snapshot_layer();
+         });
+}
+
 void ExportRestorer::resume_volumes(const std::string& start_after) {
   proto::ListVolumesRequest request;
   request.set_holder(gateway_name_);

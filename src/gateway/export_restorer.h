@@ -22,6 +22,8 @@ class ExportRestorer {
                  std::string gateway_name, ResumeFunction resume_export, Callback<void> completion);
 
   [[nodiscard]] bool is_complete() const { return completion_ == nullptr; }
+  /// Returns whether a snapshot that release 0.1.0 attached as `name` is yet to be resumed.
+  [[nodiscard]] bool has_legacy_snapshot(const std::string& name) const;
 
  private:
   void resume_volumes(const std::string& start_after);

@@ -217,7 +217,12 @@ void Gateway::resolve_name(const std::string& name,
                    removed_counts && std::ranges::count(*removed_counts, 1) > 0);
         });
   };
-  find_target(monitors_, name, std::move(remove_others));
+  // The export would take over the address of that snapshot's readers.
+  if (restorer_.has_legacy_snapshot(name)) {
+    find_legacy_snapshot(monitors_, name, std::move(remove_others));
+  } else {
+    find_target(monitors_, name, std::move(remove_others));
+  }
 }
 
 void Gateway::remove_if_deleted(const ExportKey& key, const std::string& name,

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import re
 import shutil
+import socket
 import subprocess
 from pathlib import Path
 from urllib.parse import unquote
@@ -37,6 +38,12 @@ def reboot_gateway(cluster, name):
     cluster.kill_processes(name)
     shutil.rmtree(Path(cluster.read_config()["runtime_directory"], name))
     cluster.start_processes(name)
+
+
+def accepts_commands(cluster):
+    path = cluster.read_config()["runtime_directory"] + "/gateway-1/control.sock"
+    with socket.socket(socket.AF_UNIX) as connection:
+        return connection.connect_ex(path) == 0
 
 
 def write_machine_config(cluster, gateway_name, runtime_directory):

@@ -2,25 +2,23 @@
 
 import contextlib
 import copy
-import socket
 import subprocess
 import time
 
 import pytest
 from api_client import ApiClient
 from dev_cluster import MIB, TIMEOUT_SECONDS, wait_until
-from gateway_support import SECOND_GATEWAY, choose_tcp_address, write_machine_config
+from gateway_support import (
+    SECOND_GATEWAY,
+    accepts_commands,
+    choose_tcp_address,
+    write_machine_config,
+)
 from verified_load import NEW_BLOCK, connect_nbd, wait_for_export, write_range
 
 
 def get_volume(cluster):
     return cluster.query_json("volume", "info", "disk")
-
-
-def accepts_commands(cluster):
-    path = cluster.read_config()["runtime_directory"] + "/gateway-1/control.sock"
-    with socket.socket(socket.AF_UNIX) as connection:
-        return connection.connect_ex(path) == 0
 
 
 def test_attach_before_the_restoration_changes_no_export(start_cluster):

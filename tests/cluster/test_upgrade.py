@@ -5,6 +5,7 @@ import errno
 import functools
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import nbd
@@ -19,7 +20,7 @@ from dev_cluster import (
     wait_until,
 )
 from disk_steps import count_formats, get_command_line, run_server
-from gateway_support import choose_tcp_address
+from gateway_support import accepts_commands, choose_tcp_address
 from transfer_support import check_contents, import_contents, write_volume
 from verified_load import (
     NEW_BLOCK,
@@ -29,6 +30,7 @@ from verified_load import (
     is_completed,
     read_range,
     start_write,
+    wait_for_export,
 )
 
 VOLUME_BYTES = 16 * MIB
@@ -318,9 +320,12 @@ def test_address_from_after_going_back_reaches_no_other_volume(start_cluster, pr
     cluster.program = [CURRENT]
 
 
-@pytest.mark.parametrize("is_successor_renamed", [True, False])
+@pytest.mark.parametrize(
+    ("is_successor_renamed", "restart"),
+    [(True, "upgrade"), (False, "upgrade"), (True, "previous"), (True, "upgrade_with_attach")],
+)
 def test_snapshot_of_previous_gateway_is_not_resumed_under_a_reused_name(
-    start_previous_cluster, is_successor_renamed
+    start_previous_cluster, previous, is_successor_renamed, restart
 ):
     def create_snapshot(name):
         import_contents(cluster, name, NEW_BLOCK)
@@ -336,9 +341,22 @@ def test_snapshot_of_previous_gateway_is_not_resumed_under_a_reused_name(
     create_snapshot("second" if is_successor_renamed else "first")
     if is_successor_renamed:
         cluster.run_kobalt("volume", "rename", "second", "first")
-    restart_as(CURRENT, cluster, "gateway-1")
+    if restart == "upgrade_with_attach":
+        cluster.stop_processes("gateway-1")
+        cluster.pause_processes("monitor-1")
+        cluster.try_start_processes("gateway-1", "--timeout=1s")
+        wait_until(lambda: accepts_commands(cluster), "the gateway listens")
+        with cluster.start_kobalt("volume", "attach", "first@daily"):
+            # The attach and the restoration both wait for the monitor.
+            time.sleep(0.5)
+            cluster.resume_processes("monitor-1")
+        cluster.start_processes("gateway-1")
+    else:
+        restart_as(previous if restart == "previous" else CURRENT, cluster, "gateway-1")
+    assert read_range(wait_for_export(unaffected_uri), 0, BLOCK_BYTES) == NEW_BLOCK
     assert get_errno(connect_nbd, uri) in (errno.ENOENT, errno.ECONNREFUSED)
-    assert read_range(connect_nbd(unaffected_uri), 0, BLOCK_BYTES) == NEW_BLOCK
+    run_as(previous, cluster, "volume", "export", "first@daily", cluster.directory / "image")
+    restart_as(CURRENT, cluster, "gateway-1")
     assert (
         read_range(connect_nbd(cluster.attach_volume("first@daily")), 0, BLOCK_BYTES) == NEW_BLOCK
     )
