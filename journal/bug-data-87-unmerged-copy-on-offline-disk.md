@@ -5,6 +5,6 @@
   `accept-loss`. The disks return intact, health is `ok`, a second command is refused, and the last acknowledged write is lost.
   The same happens if the targets are down when the salvage begins, and return before it ends.
 - **Cause:** `is_merge_deferred` keeps a copy's mark only if its server is down at every step of the salvage.
-- **Open.** Bring those disks back, and start their servers, before confirming.
+- **Open.** No fix was tried. Bring those disks back, and start their servers, before confirming.
 - **Tests:** The expected failures `test_accept_loss_retains_a_lost_move_on_offline_disks` and
   `test_accept_loss_retains_a_lost_move_on_returning_servers`.

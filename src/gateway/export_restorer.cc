@@ -34,7 +34,7 @@ ExportRestorer::ExportRestorer(EventLoop& loop, MonitorChannel& monitors, Gatewa
 bool ExportRestorer::has_legacy_snapshot(const std::string& name) const {
   return !is_complete() &&
          std::ranges::any_of(host_.list_snapshot_exports(), [&](const proto::LocalExport& state) {
-           return state.name() == name && !state.has_snapshot_layer();
+           return state.name() == name && state.access_token() == 0;
          });
 }
 

@@ -22,7 +22,7 @@ class ExportRestorer {
                  std::string gateway_name, ResumeFunction resume_export, Callback<void> completion);
 
   [[nodiscard]] bool is_complete() const { return completion_ == nullptr; }
-  /// Returns whether a snapshot that release 0.1.0 attached as `name` is yet to be resumed.
+  /// Returns whether a snapshot with an address of release 0.1.0 for `name` is yet to be resumed.
   [[nodiscard]] bool has_legacy_snapshot(const std::string& name) const;
 
  private:

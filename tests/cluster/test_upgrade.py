@@ -24,6 +24,7 @@ from gateway_support import accepts_commands, choose_tcp_address
 from transfer_support import check_contents, import_contents, write_volume
 from verified_load import (
     NEW_BLOCK,
+    OLD_BLOCK,
     VerifiedLoad,
     connect_nbd,
     get_errno,
@@ -360,6 +361,30 @@ def test_snapshot_of_previous_gateway_is_not_resumed_under_a_reused_name(
     assert (
         read_range(connect_nbd(cluster.attach_volume("first@daily")), 0, BLOCK_BYTES) == NEW_BLOCK
     )
+
+
+def test_attach_during_a_restart_takes_no_legacy_snapshot_address(start_previous_cluster):
+    cluster = start_previous_cluster(servers=3)
+    for name, block in (("first", OLD_BLOCK), ("second", NEW_BLOCK)):
+        import_contents(cluster, name, block)
+        cluster.run_kobalt("snapshot", "create", f"{name}@daily")
+    uri = cluster.attach_volume("first@daily")
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, *cluster.get_names("monitor", "server"))
+    restart_as(CURRENT, cluster, "gateway-1")
+    wait_until_finalizable(cluster)
+    cluster.run_kobalt("cluster", "finalize-upgrade")
+    cluster.run_kobalt("volume", "rename", "first", "renamed")
+    cluster.run_kobalt("volume", "rename", "second", "first")
+    cluster.stop_processes("gateway-1")
+    cluster.pause_processes("monitor-1")
+    cluster.try_start_processes("gateway-1", "--timeout=1s")
+    wait_until(lambda: accepts_commands(cluster), "the gateway listens")
+    with cluster.start_kobalt("volume", "attach", "first@daily"):
+        # The attach and the restoration both wait for the monitor.
+        time.sleep(0.5)
+        cluster.resume_processes("monitor-1")
+    assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == OLD_BLOCK
 
 
 def read_log(cluster, name):
