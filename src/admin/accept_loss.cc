@@ -39,7 +39,7 @@ Result<proto::AcceptLossReply> wait_until_quiescent(Session& session, Duration t
 }
 
 /// Fails if a partition of `accepted` has no quorum once its copies have been merged.
-Result<void> wait_until_resumed(Session& session, const proto::AcceptLossReply& accepted) {
+Result<void> check_resumed(Session& session, const proto::AcceptLossReply& accepted) {
   return wait_until_quiescent(session, kMergeTimeout)
       .and_then([&](const proto::AcceptLossReply& remaining) -> Result<void> {
         const auto stalled_count = std::ranges::count_if(accepted.partition_ids(), [&](auto id) {
@@ -56,6 +56,19 @@ Result<void> wait_until_resumed(Session& session, const proto::AcceptLossReply& 
                           "Start or add a server, and repeat the command",
                           stalled_count, accepted.partition_ids_size());
       });
+}
+
+/// The leader ends a merge before it has committed that, so one failed check is not conclusive.
+Result<void> wait_until_resumed(Session& session, const proto::AcceptLossReply& accepted) {
+  Result<void> result = check_resumed(session, accepted);
+  if (get_error_code(result) == ErrorCode::kFailedPrecondition) {
+    std::ignore = poll_condition(session.get_front_end(), "the merged partitions", kReportTimeout,
+                                 [&](Duration /*probe_timeout*/) -> Result<PendingWork> {
+                                   result = check_resumed(session, accepted);
+                                   return result ? PendingWork() : "some have not resumed";
+                                 });
+  }
+  return result;
 }
 
 /// Returns whether the commit quorum had to be overridden.
