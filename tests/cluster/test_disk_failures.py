@@ -10,6 +10,7 @@ import shutil
 import pytest
 from dev_cluster import BLOCK_BYTES, MIB, run_command, wait_until
 from disk_faults import flip_bits, wipe_disks
+from disk_steps import count_formats
 from verified_load import connect_nbd, get_errno, read_range, write_range
 
 VOLUME_BYTES = 64 * MIB
@@ -118,9 +119,14 @@ def test_server_with_disks_from_a_backup_is_refilled(start_cluster, start_load, 
 def test_disk_that_loses_its_contents_in_a_running_server_is_repaired(start_cluster, start_load):
     cluster = start_cluster(servers=3)
     load = start_load(cluster.create_and_attach_volume(VOLUME_BYTES))
+    format_count = count_formats(cluster)
     wipe_disks(cluster.get_disk_paths("server-1")[:1])
     load.wait_for_progress()
-    cluster.run_kobalt("scrub", "--wait")
+    if cluster.query_json("scrub", "--wait")["skipped_server_count"] > 0:
+        cluster.wait_until_healthy()
+        # The disk was offline during that scrub. Unless it was formatted, it still has its damage.
+        if count_formats(cluster) == format_count:
+            assert cluster.query_json("scrub", "--wait")["skipped_server_count"] == 0
     check_server_holds_everything(cluster, load)
 
 
