@@ -9,4 +9,6 @@ build_preset release
 scripts/build_previous_release.sh
 ctest --test-dir build/release --output-on-failure --parallel "$(get_job_count)"
 run_cluster_tests release tests -m exclusive --numprocesses 0
-run_cluster_tests release tests -m "not full and not exclusive"
+# Without sanitizers the tests mostly wait, so each gets two cores.
+run_cluster_tests release tests -m "not full and not exclusive" \
+  --numprocesses $((($(get_job_count) + 1) / 2))
