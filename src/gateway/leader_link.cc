@@ -58,6 +58,7 @@ void LeaderLink::handle_instructions(const Result<proto::GatewayInstructions>& i
     poll_timer_.start(std::min<Duration>(delay, kPollTimeout), [this] { send_poll(); });
   }
   if (instructions->is_finalized()) {
+    cluster_version_ = kCurrentVersion;
     finalization_handler_();
   }
 }

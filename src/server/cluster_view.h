@@ -8,6 +8,7 @@
 #include "io/event_loop.h"
 #include "placement/map_history.h"
 #include "protocol/messages/generation_table.h"
+#include "protocol/versions.h"
 
 namespace kobalt {
 
@@ -26,6 +27,14 @@ class ClusterView {
 
   void set_observer(Observer observer) { observer_ = std::move(observer); }
 
+  [[nodiscard]] ClusterVersion get_version() const {
+    return is_finalized_ ? kCurrentVersion : ClusterVersion::kVersion1;
+  }
+  [[nodiscard]] bool is_enabled(Feature feature) const {
+    return kobalt::is_enabled(get_version(), feature);
+  }
+  /// Runs `task` when `feature` becomes enabled, or inside this call if it is already.
+  void call_when_enabled(Feature /*feature*/, Task task) { call_when_finalized(std::move(task)); }
   /// Until the upgrade is finalized, the server stores nothing that Release::kPrevious cannot read.
   [[nodiscard]] bool is_finalized() const { return is_finalized_; }
   /// Finalization is permanent, so `false` has no effect.

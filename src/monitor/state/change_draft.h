@@ -29,6 +29,12 @@ class ChangeDraft {
   }
   void add_audit_entry(proto::AuditEntry entry);
 
+  [[nodiscard]] ClusterVersion get_version() const {
+    return is_finalized() ? kCurrentVersion : ClusterVersion::kVersion1;
+  }
+  [[nodiscard]] bool is_enabled(Feature feature) const {
+    return kobalt::is_enabled(get_version(), feature);
+  }
   /// See ClusterState::is_finalized.
   [[nodiscard]] bool is_finalized() const {
     return state_.is_finalized() || get_stated_schema(change_) == Release::kCurrent;
@@ -129,6 +135,11 @@ class ChangeDraft {
   /// Lacks `rows_` until build_change.
   MapDelta delta_;
 };
+
+inline Result<void> check_enabled(const ChangeDraft& draft, Feature feature,
+                                  std::string_view operation) {
+  return check_enabled(draft.get_version(), feature, operation);
+}
 
 /// Fails with kFailedPrecondition until the upgrade is finalized. `operation` begins the message.
 Result<void> check_finalized(const ChangeDraft& draft, std::string_view operation);

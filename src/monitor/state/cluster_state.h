@@ -19,6 +19,7 @@
 #include "placement/planner.h"
 #include "protocol/messages/generation_table.h"
 #include "protocol/release.h"
+#include "protocol/versions.h"
 
 namespace kobalt {
 
@@ -69,8 +70,12 @@ class ClusterState {
       Epoch known_epoch, std::uint64_t known_revision,
       int page_size = GenerationTable::kDefaultPageSize) const;
 
-  /// Returns the oldest release that can use this state.
-  [[nodiscard]] Release get_schema() const { return schema_; }
+  [[nodiscard]] ClusterVersion get_version() const {
+    return is_finalized() ? kCurrentVersion : ClusterVersion::kVersion1;
+  }
+  [[nodiscard]] bool is_enabled(Feature feature) const {
+    return kobalt::is_enabled(get_version(), feature);
+  }
   /// Until the upgrade is finalized, the state holds no field that Release::kPrevious lacks.
   [[nodiscard]] bool is_finalized() const { return schema_ == Release::kCurrent; }
 

@@ -3,6 +3,7 @@
 #include "protocol/messages/common.pb.h"
 #include "protocol/messages/message.h"
 #include "protocol/messages/upgrade.pb.h"
+#include "protocol/versions.h"
 
 namespace kobalt {
 
@@ -16,5 +17,9 @@ inline constexpr Method<proto::Empty, proto::UpgradeStatus> kGetUpgradeStatus{11
 /// Succeeds if the upgrade is finalized already. Fails with kFailedPrecondition, naming the
 /// processes, while a monitor or a server may run the previous release.
 inline constexpr Method<proto::FinalizeUpgradeRequest, proto::Empty> kFinalizeUpgrade{113};
+
+inline ClusterVersion get_cluster_version(const proto::UpgradeStatus& status) {
+  return status.is_finalized() ? kCurrentVersion : ClusterVersion::kVersion1;
+}
 
 }  // namespace kobalt

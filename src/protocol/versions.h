@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace kobalt {
+
+/// Numbers the protocols and formats of a release. A cluster has the version to which its last
+/// upgrade was finalized, and a connection the lower one of its two ends. See docs/upgrading.md.
+enum class ClusterVersion : std::uint8_t {
+  /// Release 0.1.0.
+  kVersion1 = 1,
+  /// Release 0.2.0.
+  kVersion2 = 2,
+  /// Release 0.3.0.
+  kVersion3 = 3,
+};
+
+inline constexpr ClusterVersion kCurrentVersion = ClusterVersion::kVersion3;
+/// Running programs of a lower version are refused. What they have stored stays readable.
+inline constexpr ClusterVersion kMinPeerVersion = ClusterVersion::kVersion2;
+
+/// Behavior that stores or sends something that an earlier version would misread.
+enum class Feature : std::uint8_t {
+  kStoredRows,
+  kProvenRecovery,
+  kFinalLossAcceptance,
+  kAwaitedMembers,
+  kAttachmentRecords,
+  kAtomicImport,
+  kConditionalCommands,
+  kMaintenanceReservations,
+};
+
+constexpr ClusterVersion get_required_version(Feature feature) {
+  switch (feature) {
+    case Feature::kStoredRows:
+    case Feature::kProvenRecovery:
+    case Feature::kFinalLossAcceptance:
+    case Feature::kAwaitedMembers:
+    case Feature::kAttachmentRecords:
+    case Feature::kAtomicImport:
+    case Feature::kConditionalCommands:
+    case Feature::kMaintenanceReservations:
+      return ClusterVersion::kVersion3;
+  }
+  return kCurrentVersion;
+}
+
+constexpr bool is_enabled(ClusterVersion version, Feature feature) {
+  return version >= get_required_version(feature);
+}
+
+/// Fails with kFailedPrecondition unless `version` has `feature`. `operation` begins the message.
+inline Result<void> check_enabled(ClusterVersion version, Feature feature,
+                                  std::string_view operation) {
+  if (is_enabled(version, feature)) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} requires a finalized upgrade; run `kobalt cluster finalize-upgrade`",
+                    operation);
+}
+
+}  // namespace kobalt
