@@ -26,6 +26,7 @@ inline constexpr ClusterVersion kMinPeerVersion = ClusterVersion::kVersion2;
 enum class Feature : std::uint8_t {
   kStoredRows,
   kProvenRecovery,
+  kClusterHistory,
   kFinalLossAcceptance,
   kAwaitedMembers,
   kAttachmentRecords,
@@ -38,6 +39,7 @@ constexpr ClusterVersion get_required_version(Feature feature) {
   switch (feature) {
     case Feature::kStoredRows:
     case Feature::kProvenRecovery:
+    case Feature::kClusterHistory:
     case Feature::kFinalLossAcceptance:
     case Feature::kAwaitedMembers:
     case Feature::kAttachmentRecords:
