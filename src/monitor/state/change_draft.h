@@ -84,6 +84,15 @@ class ChangeDraft {
     add_retained_copy(change_, copy, state_.get_map().epoch);
   }
   void erase_retained_copy(ReplicaKey copy) { add_retained_copy(change_, copy, 0); }
+  /// Retains the copy as abandoned. Its server must not be a member of the row after this draft.
+  void abandon_copy(ReplicaKey copy) { abandoned_copies_.insert(copy); }
+  /// Replaces the marks of a committed retained copy, which also ends its abandonment.
+  void set_superseding_servers(ReplicaKey copy, const MemberList& server_ids) {
+    add_retained_copy(change_, copy, state_.get_retained_copies().at(copy))
+        .mutable_superseding_server_ids()
+        ->Add(server_ids.begin(), server_ids.end());
+  }
+  void put_salvage(proto::SalvageRecord salvage) { *change_.add_salvages() = std::move(salvage); }
 
   [[nodiscard]] const std::string& get_stale_reason() const { return state_.get_stale_reason(); }
 
@@ -132,6 +141,7 @@ class ChangeDraft {
   absl::flat_hash_map<std::uint64_t, proto::GatewayRevocation> revocations_;
   absl::btree_map<ServerId, proto::ServerRecord> records_;
   absl::btree_map<PartitionId, PartitionRow> rows_;
+  absl::btree_set<ReplicaKey> abandoned_copies_;
   /// Lacks `rows_` until build_change.
   MapDelta delta_;
 };

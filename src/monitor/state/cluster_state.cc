@@ -61,11 +61,18 @@ Result<void> check_not_stale(const std::string& stale_reason) {
                     stale_reason);
 }
 
-void add_retained_copy(proto::StateChange& change, ReplicaKey copy, Epoch leave_epoch) {
+proto::RetainedCopyRecord& add_retained_copy(proto::StateChange& change, ReplicaKey copy,
+                                             Epoch leave_epoch) {
   proto::RetainedCopyRecord& record = *change.add_retained_copies();
   record.set_server_id(copy.server_id);
   record.set_partition_id(copy.partition_id);
   record.set_leave_epoch(leave_epoch);
+  return record;
+}
+
+MemberList ClusterState::get_superseding_servers(ReplicaKey copy) const {
+  const MemberList* server_ids = find_value(superseding_servers_, copy);
+  return server_ids == nullptr ? MemberList() : *server_ids;
 }
 
 void append_field(std::string& message, unsigned field_number, std::string_view content) {
@@ -123,14 +130,7 @@ Result<void> ClusterState::apply_change(proto::StateChange change) {
   for (const proto::ServerRecord& server : change.servers()) {
     servers_[static_cast<ServerId>(server.server_id())] = server;
   }
-  for (const proto::RetainedCopyRecord& record : change.retained_copies()) {
-    const ReplicaKey copy{static_cast<ServerId>(record.server_id()), record.partition_id()};
-    if (record.leave_epoch() == 0) {
-      retained_copies_.erase(copy);
-    } else {
-      retained_copies_[copy] = record.leave_epoch();
-    }
-  }
+  apply_copy_records(change);
   if (change.has_rebuild_progress()) {
     rebuild_progress_ = change.rebuild_progress();
   }
@@ -146,6 +146,32 @@ Result<void> ClusterState::apply_change(proto::StateChange change) {
     return install_map(change.map());
   }
   return change.map_delta().empty() ? Result<void>() : apply_delta(change.map_delta());
+}
+
+void ClusterState::apply_copy_records(const proto::StateChange& change) {
+  for (const proto::RetainedCopyRecord& record : change.retained_copies()) {
+    const ReplicaKey copy{static_cast<ServerId>(record.server_id()), record.partition_id()};
+    if (record.leave_epoch() == 0) {
+      retained_copies_.erase(copy);
+    } else {
+      retained_copies_[copy] = record.leave_epoch();
+    }
+    abandoned_copies_.erase(copy);
+    superseding_servers_.erase(copy);
+    if (record.is_abandoned()) {
+      abandoned_copies_.insert(copy);
+    }
+    for (const std::uint32_t server_id : record.superseding_server_ids()) {
+      superseding_servers_[copy].push_back(server_id);
+    }
+  }
+  for (const proto::SalvageRecord& salvage : change.salvages()) {
+    if (salvage.begin_epoch() == 0) {
+      salvages_.erase(salvage.partition_id());
+    } else {
+      salvages_[salvage.partition_id()] = salvage;
+    }
+  }
 }
 
 void ClusterState::apply_commit(const proto::StateChange& change) {
@@ -348,7 +374,13 @@ proto::StateChange ClusterState::build_checkpoint_base() const {
     *snapshot.add_servers() = server;
   }
   for (const auto& [copy, leave_epoch] : retained_copies_) {
-    add_retained_copy(snapshot, copy, leave_epoch);
+    proto::RetainedCopyRecord& record = add_retained_copy(snapshot, copy, leave_epoch);
+    record.set_is_abandoned(is_abandoned(copy));
+    const MemberList superseding_ids = get_superseding_servers(copy);
+    record.mutable_superseding_server_ids()->Add(superseding_ids.begin(), superseding_ids.end());
+  }
+  for (const auto& [partition_id, salvage] : salvages_) {
+    *snapshot.add_salvages() = salvage;
   }
   snapshot.set_sequence(sequence_);
   if (is_finalized()) {

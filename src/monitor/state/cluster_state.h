@@ -139,6 +139,14 @@ class ClusterState {
   [[nodiscard]] Epoch get_membership_epoch(ServerId server_id, PartitionId partition_id) const;
   /// Maps each copy whose deletion is unconfirmed to its leave epoch (rule R9).
   [[nodiscard]] const auto& get_retained_copies() const { return retained_copies_; }
+  /// See RetainedCopyRecord. Every abandoned copy is also a retained one.
+  [[nodiscard]] const auto& get_abandoned_copies() const { return abandoned_copies_; }
+  [[nodiscard]] bool is_abandoned(ReplicaKey copy) const {
+    return abandoned_copies_.contains(copy);
+  }
+  [[nodiscard]] MemberList get_superseding_servers(ReplicaKey copy) const;
+  /// Maps partition ids to their unfinished salvages.
+  [[nodiscard]] const auto& get_salvages() const { return salvages_; }
 
   /// Empty unless this state was found to be older than a server's.
   /// Returns a sequence after which no volume has given up `name`.
@@ -152,6 +160,7 @@ class ClusterState {
   [[nodiscard]] std::uint64_t get_alteration_sequence() const { return alteration_sequence_; }
 
  private:
+  void apply_copy_records(const proto::StateChange& change);
   Result<void> install_map(std::string_view encoded_map);
   Result<void> apply_delta(std::string_view encoded_delta);
   void count_members(const PartitionRow& row, int increment);
@@ -191,6 +200,9 @@ class ClusterState {
   std::vector<VolumeId> changed_volume_ids_;
   absl::btree_map<ServerId, proto::ServerRecord> servers_;
   absl::btree_map<ReplicaKey, Epoch> retained_copies_;
+  absl::btree_set<ReplicaKey> abandoned_copies_;
+  absl::btree_map<ReplicaKey, MemberList> superseding_servers_;
+  absl::btree_map<PartitionId, proto::SalvageRecord> salvages_;
   std::string stale_reason_;
   proto::VolumeLimits default_limits_;
   proto::RebuildProgress rebuild_progress_;
@@ -202,6 +214,7 @@ class ClusterState {
 Result<void> check_not_stale(const std::string& stale_reason);
 
 /// Appends a record to `change`. A `leave_epoch` of 0 erases the copy.
-void add_retained_copy(proto::StateChange& change, ReplicaKey copy, Epoch leave_epoch);
+proto::RetainedCopyRecord& add_retained_copy(proto::StateChange& change, ReplicaKey copy,
+                                             Epoch leave_epoch);
 
 }  // namespace kobalt

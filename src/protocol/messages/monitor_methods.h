@@ -57,6 +57,9 @@ inline constexpr Method<proto::SetMembershipRequest, proto::Empty> kSetMembershi
 inline constexpr Method<proto::SetMaintenanceRequest, proto::Empty> kSetMaintenance{143};
 inline constexpr Method<proto::CheckStopRequest, proto::CheckStopReply> kCheckStop{144};
 inline constexpr Method<proto::AcceptLossRequest, proto::AcceptLossReply> kAcceptLoss{145};
+inline constexpr Method<proto::AbandonedCopiesRequest, proto::AbandonedCopiesReply>
+    kListAbandonedCopies{155};
+inline constexpr Method<proto::AbandonedCopiesRequest, proto::Empty> kDeleteAbandonedCopies{156};
 inline constexpr Method<proto::RecoverClusterRequest, proto::RecoverClusterReply> kRecoverCluster{
     159};
 
