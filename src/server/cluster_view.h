@@ -63,6 +63,9 @@ class ClusterView {
   [[nodiscard]] Generation get_issued_generation(VolumeId volume_id) const {
     return generations_.get_generation(volume_id);
   }
+  [[nodiscard]] std::uint64_t get_volume_revision(VolumeId volume_id) const {
+    return generations_.get_volume_revision(volume_id);
+  }
 
   Result<void> apply_update(const proto::ServerUpdate& update);
 

@@ -263,7 +263,7 @@ void Registrar::handle_reply(const proto::RegisterServerReply& reply) {
       if (reply.was_stopped_cleanly()) {
         drop_stopped_incarnations(disk->get_record(), request_.incarnation() - 1);
       }
-      disk->start_serving();
+      disk->start_serving(reply.was_stopped_cleanly());
     }
   }
   disks_.finish_registration(request_);

@@ -164,6 +164,7 @@ void ReplicaHost::check_disk_positions(const proto::ReportDiskPositionsRequest& 
     for (const proto::DiskPosition& position : request.positions()) {
       disks_.record_client_position(caller.credential_id, position);
     }
+    context_.holder_reports.record_report(context_.view, caller, request);
   }
 }
 

@@ -151,6 +151,8 @@ void run_any_faults(Scheduler& scheduler) {
     run_faults_with_snapshots(scheduler);
   } else if (fraction < 0.27) {
     run_etcd_losses(scheduler);
+  } else if (fraction >= 0.97) {
+    run_long_wait(scheduler);
   } else {
     run_recoverable_faults(scheduler);
   }

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "client/cluster/cluster_model.h"
-#include "client/cluster/disk_positions.h"
 #include "client/common/fair_window.h"
 #include "client/common/object_pool.h"
 #include "io/timer.h"
@@ -96,7 +95,9 @@ class ServerConnection {
   /// Finds out whether the server is responsive, unless ServerHealth::start_probe declines.
   void probe_server();
 
-  void record_position(const DiskPosition& position) { positions_.record_position(position); }
+  void record_position(const DiskPosition& position) {
+    cluster_.get_ledger()->record_position(server_id_, position);
+  }
 
   /// Tells the server, until it confirms, that it may have missed a write in the partition.
   void hint_repair(PartitionId partition_id);
@@ -155,7 +156,6 @@ class ServerConnection {
   ServerId server_id_;
   ServerHealth& health_;
   Duration reply_timeout_;
-  DiskPositions positions_;
   /// The last report failed, so the next request repeats it first.
   bool is_report_due_ = false;
 

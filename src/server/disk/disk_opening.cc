@@ -281,6 +281,10 @@ void Disk::check_position_file() {
                  path_);
     mark_copies_failed();
   }
+  const bool is_last_position_known =
+      record_.incarnations().empty() || last_served_state_.disk_id() == disk_id_ ||
+      (position_file_ != nullptr && position_file_->covers_last_incarnation(record_));
+  is_log_end_unknown_ = !is_last_position_known;
 }
 
 void Disk::mark_copies_failed() {

@@ -58,6 +58,8 @@ DiskSet::DiskSet(EventLoop& loop, ClusterId cluster_id, const ServerOptions& opt
     learn_paths(paths);
   }
   view.call_when_finalized([this] { context_.is_finalized = true; });
+  view.call_when_enabled(Feature::kAwaitedMembers,
+                         [this] { context_.verifies_log_ends = !context_.options.trusts_flushes; });
   maintenance_timer_.start(kMaintenanceInterval, [this] { maintain_disks(); });
 }
 
@@ -107,7 +109,8 @@ bool DiskSet::has_absent_disk() const {
 
 bool DiskSet::has_offline_disk() const {
   return std::ranges::any_of(build_heartbeat().disks(), [&](const proto::DiskReport& report) {
-    return is_needed(report.disk_id()) && report.condition() == proto::DISK_OFFLINE;
+    return is_needed(report.disk_id()) && report.condition() == proto::DISK_OFFLINE &&
+           !given_up_disk_ids_.contains(report.disk_id());
   });
 }
 
@@ -396,6 +399,7 @@ void DiskSet::maintain_disks() {
   for (Disk* disk : disks_) {
     if (disk->is_serving()) {
       disk->maintain_store();
+      disk->settle_generations(view_.get_generation_revision());
     } else if (!is_listed(*disk) && !has_absent_disk()) {
       disk->release_device();
     } else if (disk->is_probe_due()) {

@@ -1,0 +1,28 @@
+#include "server/holder_reports.h"
+
+#include "base/map_lookup.h"
+#include "base/mutation.h"
+
+namespace kobalt {
+
+void HolderReports::record_report(const ClusterView& view, const Caller& caller,
+                                  const proto::ReportDiskPositionsRequest& request) {
+  for (const auto& held : request.held_volumes()) {
+    const VolumeId volume_id = held.volume_id();
+    const bool is_authorized =
+        caller.role != PeerRole::kGateway ||
+        view.get_grants().find_writable_layer(caller.credential_id, volume_id).has_value();
+    if (is_authorized && held.generation() != 0 &&
+        held.generation() == view.get_issued_generation(volume_id)) {
+      attach_revisions_.try_emplace(volume_id, view.get_volume_revision(volume_id));
+    }
+  }
+}
+
+bool HolderReports::is_volume_verified(const proto::DiskRecord& record, VolumeId volume_id) const {
+  const std::uint64_t* revision = find_value(attach_revisions_, volume_id);
+  return revision != nullptr && (*revision <= record.settled_generation_revision() ||
+                                 is_mutated("r10_later_holder_verifies"));
+}
+
+}  // namespace kobalt

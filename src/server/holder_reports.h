@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+
+#include "protocol/caller.h"
+#include "protocol/messages/server.pb.h"
+#include "server/cluster_view.h"
+#include "server/disk_record.pb.h"
+
+namespace kobalt {
+
+/// The volumes whose holders have reported to this process which log positions it acknowledged to
+/// them. A disk that lacks one of those fails, so any other has all their writes (rule R10).
+class HolderReports {
+ public:
+  /// Requires that the disks have been checked against the positions in `request`.
+  void record_report(const ClusterView& view, const Caller& caller,
+                     const proto::ReportDiskPositionsRequest& request);
+
+  /// Returns whether the disk with `record` has every write to the volume that it acknowledged. The
+  /// record must cover those of the earlier holders.
+  [[nodiscard]] bool is_volume_verified(const proto::DiskRecord& record, VolumeId volume_id) const;
+
+ private:
+  /// A revision of the generation table by which the reporting holder had attached the volume.
+  absl::flat_hash_map<VolumeId, std::uint64_t> attach_revisions_;
+};
+
+}  // namespace kobalt
