@@ -30,6 +30,8 @@ inline constexpr Method<proto::DeleteVolumeRequest, proto::Empty> kDeleteVolume{
 inline constexpr Method<proto::AttachVolumeRequest, proto::AttachVolumeReply> kAttachVolume{124};
 inline constexpr Method<proto::DetachVolumeRequest, proto::Empty> kDetachVolume{125};
 inline constexpr Method<proto::RenewLeasesRequest, proto::RenewLeasesReply> kRenewLeases{126};
+/// Needs no commit quorum.
+inline constexpr Method<proto::SnapshotWaitReport, proto::Empty> kReportSnapshotWait{149};
 
 /// Makes the client the standby of the volume, or its holder if it has none. It attaches nothing.
 inline constexpr Method<proto::SharingRequest, proto::VolumeInfo> kJoinVolume{127};
