@@ -57,8 +57,8 @@ void LeaderLink::handle_instructions(const Result<proto::GatewayInstructions>& i
   } else {
     poll_timer_.start(std::min<Duration>(delay, kPollTimeout), [this] { send_poll(); });
   }
-  if (instructions->is_finalized()) {
-    cluster_version_ = kCurrentVersion;
+  if (instructions->cluster_version() != proto::CLUSTER_VERSION_1) {
+    cluster_version_ = decode_version(instructions->cluster_version());
     finalization_handler_();
   }
 }

@@ -9,8 +9,8 @@
 #include "gateway/exports/gateway_options.h"
 #include "io/timer.h"
 #include "protocol/messages/gateway.pb.h"
+#include "protocol/messages/version_codec.h"
 #include "protocol/rpc/monitor_channel.h"
-#include "protocol/versions.h"
 
 namespace kobalt {
 

@@ -22,6 +22,11 @@ inline constexpr ClusterVersion kCurrentVersion = ClusterVersion::kVersion3;
 /// Running programs of a lower version are refused. What they have stored stays readable.
 inline constexpr ClusterVersion kMinPeerVersion = ClusterVersion::kVersion2;
 
+/// The error message for a cluster whose version is below kMinPeerVersion.
+inline constexpr std::string_view kMigrationAdvice =
+    "the cluster has the formats of release 0.1.0; run `kobalt cluster finalize-upgrade` under "
+    "release 0.2.0 first, or stop every monitor and server and start them all with this release";
+
 /// Behavior that stores or sends something that an earlier version would misread.
 enum class Feature : std::uint8_t {
   kStoredRows,

@@ -50,14 +50,7 @@ Registrar::Registrar(EventLoop& loop, const ServerOptions& options, DiskSet& dis
       uploader_(uploader),
       handler_(std::move(handler)),
       nonce_(loop.generate_random() | 1U),
-      step_timer_(loop) {
-  // An earlier incarnation has neither a position key nor a registered machine id.
-  view.call_when_finalized(lifetime_.guard([this] {
-    if (has_registered_ || has_pending_request_) {
-      request_registration();
-    }
-  }));
-}
+      step_timer_(loop) {}
 
 void Registrar::request_registration() {
   is_requested_ = true;
@@ -103,7 +96,11 @@ void Registrar::fetch_registration() {
 }
 
 void Registrar::check_disks(proto::Registration registration) {
-  view_.learn_finalization(registration.is_finalized());
+  if (decode_version(registration.cluster_version()) < kMinPeerVersion) {
+    handler_(make_error(ErrorCode::kFailedPrecondition, "{}", kMigrationAdvice));
+    return;
+  }
+  view_.learn_version(registration.cluster_version());
   disks_.set_registration(std::move(registration));
   disks_.open_new_paths(lifetime_.guard([this] {
     if (const auto valid = validate_machine().and_then([&] { return validate_monitors(); });
@@ -193,11 +190,8 @@ void Registrar::store_pending_incarnation() {
   has_failure |= disks_.add_absent_disks(request_);
   for (Disk* disk : open_disks_) {
     proto::DiskRecord& record = disk->get_record();
-    add_pending_incarnation(record, registration, disk->get_disk_id(), disk->get_index(),
-                            view_.is_finalized() ? nonce_ : 0);
-    if (view_.is_finalized()) {
-      record.mutable_incarnations()->rbegin()->set_position_key(options_.position_key ^ nonce_);
-    }
+    add_pending_incarnation(record, registration, disk->get_disk_id(), disk->get_index(), nonce_);
+    record.mutable_incarnations()->rbegin()->set_position_key(options_.position_key ^ nonce_);
     record.set_has_unassigned_failure(has_failure);
     if (request_.has_disk_paths()) {
       *record.mutable_paths() = request_.disk_paths();

@@ -45,6 +45,9 @@ struct ServerOptions {
   /// nothing. Off because a drive that loses flushed writes then loses acknowledged ones; turn it
   /// on for drives with power-loss protection. See journal/bug-data-40-damaged-last-commit.md.
   bool trusts_flushes = false;
+  /// Formats disks as release 0.1.0 did, and never migrates them. Only the simulator sets it, to
+  /// get blocks that have a CRC32C and no content hash.
+  bool keeps_first_disk_format = false;
   /// The loops that run the accepted connections. Without any, the main loop does.
   std::vector<const ConnectionLoop*> connection_loops;
   /// Returns the loop that runs the disk's device and store, or null for the main loop.

@@ -85,7 +85,7 @@ class WireClient:
         self.reader.close()
         self.socket.close()
 
-    def authenticate_caller(self, credential):
+    def authenticate_caller(self, credential, *, negotiates=True):
         """Returns whether the listener's proof is valid."""
         version, keys = credential["keys"][-1]
         role = [*ROLES, "gateway"].index(credential["role"])
@@ -108,6 +108,8 @@ class WireClient:
         if self.reader.read(PROOF_BYTES) != derive_secret(key, b"listener", hello + peer_hello):
             return False
         assert self.reader.read(HANDSHAKE.size) == handshake
+        if negotiates:
+            self.send_request(encode_request(METHOD_NEGOTIATE, NEGOTIATION_OF_RELEASE_2))
         return True
 
     def send_request(self, frame):
@@ -131,7 +133,6 @@ def call_as_role(cluster, address, role, frame):
     """Returns the error code of the reply."""
     with WireClient(address) as client:
         assert client.authenticate_caller(read_credential(cluster, role))
-        client.send_request(encode_request(METHOD_NEGOTIATE, NEGOTIATION_OF_RELEASE_2))
         return client.send_request(frame)
 
 

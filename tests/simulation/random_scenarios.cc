@@ -29,7 +29,7 @@ void run_recoverable_faults(Scheduler& scheduler) {
   Random& random = scheduler.get_random();
   Parameters parameters = choose_initial_release(random, generate_parameters(random));
   // A copy of `random` decides, so that the other draws do not depend on it.
-  const bool has_gateways = parameters.initial_release == Release::kCurrent &&
+  const bool has_gateways = parameters.initial_release == kCurrentVersion &&
                             Random(random).generate_bool(kGatewayProbability);
   if (has_gateways) {
     // The monitors take a gateway for down if a shortened lease ends between two of its polls.

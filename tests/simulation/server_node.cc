@@ -101,11 +101,11 @@ void ServerNode::drop_volatile_caches() {
 }
 
 void ServerNode::handle_exit(const Result<void>& result) {
-  if (!result && get_release() == Release::kPrevious &&
+  if (!result && get_release() == kMinPeerVersion &&
       absl::StrContains(result.error().message, "install the current release")) {
     exit_event_id_ = get_environment().scheduler.schedule_event({}, [this] {
       crash_process();
-      install_release(Release::kCurrent);
+      install_release(kCurrentVersion);
       start_process();
     });
     return;

@@ -56,9 +56,9 @@ class ServerConnection {
 
   [[nodiscard]] ServerId get_server_id() const { return server_id_; }
   [[nodiscard]] ServerHealth& get_health() { return health_; }
-  /// Returns whether the server is known to have the methods that this release added.
-  [[nodiscard]] bool is_current_release() const {
-    return endpoints_.front().channel.get_peer_release() == Release::kCurrent;
+  /// Returns whether the server has answered on the present connection.
+  [[nodiscard]] bool is_negotiated() const {
+    return endpoints_.front().channel.get_peer_version().has_value();
   }
 
   /// Requests in flight to the previous address run to completion.

@@ -60,10 +60,8 @@ void ChangeDraft::add_command(std::uint64_t token) {
 }
 
 void ChangeDraft::add_audit_entry(proto::AuditEntry entry) {
-  if (is_finalized()) {
-    entry.set_entry_id(++last_audit_id_);
-    *change_.add_audit_entries() = std::move(entry);
-  }
+  entry.set_entry_id(++last_audit_id_);
+  *change_.add_audit_entries() = std::move(entry);
 }
 
 void ChangeDraft::log_member_changes(const proto::VolumeRecord& previous,

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 
@@ -23,26 +24,19 @@ class ChangeDraft {
   /// The author of the following calls of log_action.
   [[nodiscard]] const AuditAuthor& get_author() const { return author_; }
   void set_author(AuditAuthor author) { author_ = std::move(author); }
-  /// Both have no effect until the upgrade is finalized.
   void log_action(AuditAction action) {
     add_audit_entry(make_audit_entry(author_, std::move(action)));
   }
   void add_audit_entry(proto::AuditEntry entry);
 
   [[nodiscard]] ClusterVersion get_version() const {
-    return is_finalized() ? kCurrentVersion : ClusterVersion::kVersion1;
+    return std::max(state_.get_version(), get_stated_version(change_));
   }
   [[nodiscard]] bool is_enabled(Feature feature) const {
     return kobalt::is_enabled(get_version(), feature);
   }
-  /// See ClusterState::is_finalized.
-  [[nodiscard]] bool is_finalized() const {
-    return state_.is_finalized() || get_stated_schema(change_) == Release::kCurrent;
-  }
-  void mark_finalized() {
-    set_schema(change_, Release::kCurrent);
-    log_action({"cluster.finalize-upgrade", "cluster"});
-  }
+  [[nodiscard]] bool is_finalized() const { return get_version() >= kMinPeerVersion; }
+  void raise_version(ClusterVersion version) { set_stated_version(change_, version); }
 
   [[nodiscard]] const ClusterState& get_state() const { return state_; }
   /// Returns the epoch that this draft commits if it edits the map.
@@ -107,10 +101,8 @@ class ChangeDraft {
   void put_token(const proto::TokenRecord& token);
   void put_revocation(const proto::GatewayRevocation& revocation);
 
-  /// Also covers the ids that are being computed. None is cached before the upgrade is finalized.
-  void invalidate_content_ids() {
-    change_.set_alteration_sequence(is_finalized() ? get_next_sequence() : 0);
-  }
+  /// Also covers the ids that are being computed.
+  void invalidate_content_ids() { change_.set_alteration_sequence(get_next_sequence()); }
 
   void set_rebuild_progress(const proto::RebuildProgress& progress) {
     *change_.mutable_rebuild_progress() = progress;

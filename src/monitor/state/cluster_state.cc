@@ -36,17 +36,18 @@ std::string encode_change(const proto::StateChange& change) {
   return bytes;
 }
 
-void set_schema(proto::StateChange& change, Release schema) {
-  change.set_schema_version(schema == Release::kPrevious ? 0 : static_cast<std::uint32_t>(schema));
+ClusterVersion get_stated_version(const proto::StateChange& change) {
+  return static_cast<ClusterVersion>(std::max(change.schema_version(), 1U));
 }
 
-Release get_stated_schema(const proto::StateChange& change) {
-  return change.schema_version() == 0 ? Release::kPrevious : Release::kCurrent;
+void set_stated_version(proto::StateChange& change, ClusterVersion version) {
+  change.set_schema_version(
+      version == ClusterVersion::kVersion1 ? 0 : static_cast<std::uint32_t>(version));
 }
 
-proto::StateChange build_initial_snapshot(std::uint32_t partition_count, Release schema) {
+proto::StateChange build_initial_snapshot(std::uint32_t partition_count, ClusterVersion version) {
   proto::StateChange snapshot;
-  set_schema(snapshot, schema);
+  set_stated_version(snapshot, version);
   snapshot.set_map(encode_map({.epoch = 1, .rows = std::vector<PartitionRow>(partition_count)}));
   return snapshot;
 }
@@ -91,12 +92,12 @@ std::uint32_t count_clones(const proto::VolumeRecord& volume) {
 }
 
 Result<void> ClusterState::apply_change(proto::StateChange change) {
-  if (change.schema_version() > static_cast<std::uint32_t>(Release::kCurrent)) {
+  if (change.schema_version() > static_cast<std::uint32_t>(kCurrentVersion)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the state has schema_version={}, which needs a later release",
                       change.schema_version());
   }
-  schema_ = std::max(schema_, get_stated_schema(change));
+  version_ = std::max(version_, get_stated_version(change));
   sequence_ = std::max(sequence_, change.sequence());
   if (change.has_commit_history()) {
     commits_ = change.commit_history();
@@ -181,7 +182,7 @@ void ClusterState::apply_commit(const proto::StateChange& change) {
   for (const proto::VolumeRecord& volume : change.volumes()) {
     changed_volume_ids_.push_back(volume.volume_id());
   }
-  if (!is_finalized()) {
+  if (needs_migration()) {
     return;
   }
   std::vector<std::uint64_t> new_disk_ids;
@@ -350,7 +351,7 @@ std::string ClusterState::encode_snapshot() const {
 
 proto::StateChange ClusterState::build_snapshot_without_volumes() const {
   proto::StateChange snapshot = build_checkpoint_base();
-  commands_.write_snapshot(snapshot, is_finalized());
+  commands_.write_snapshot(snapshot, !needs_migration());
   for (const auto& [entry_id, entry] : audit_log_.get_entries()) {
     *snapshot.add_audit_entries() = AuditLog::decode_entry(entry);
   }
@@ -359,7 +360,7 @@ proto::StateChange ClusterState::build_snapshot_without_volumes() const {
 
 proto::StateChange ClusterState::build_checkpoint_base() const {
   proto::StateChange snapshot;
-  set_schema(snapshot, schema_);
+  set_stated_version(snapshot, version_);
   snapshot.set_map(encode_map(get_map()));
   for (proto::GenerationEntry& tombstone : generations_.list_tombstones()) {
     *snapshot.add_tombstones() = std::move(tombstone);
@@ -383,7 +384,7 @@ proto::StateChange ClusterState::build_checkpoint_base() const {
     *snapshot.add_salvages() = salvage;
   }
   snapshot.set_sequence(sequence_);
-  if (is_finalized()) {
+  if (!needs_migration()) {
     *snapshot.mutable_commit_history() = commits_;
   }
   snapshot.set_stale_reason(stale_reason_);
@@ -404,10 +405,9 @@ proto::ServerUpdate ClusterState::build_server_update(Epoch known_epoch,
                                                       std::uint64_t known_revision,
                                                       int page_size) const {
   proto::ServerUpdate update;
-  update.set_is_finalized(is_finalized());
+  update.set_cluster_version(encode_version(version_));
   if (!is_mutated("r3_omit_generations")) {
-    *update.mutable_generations() = generations_.build_update(
-        known_revision, is_finalized() ? page_size : GenerationTable::kWholeTable);
+    *update.mutable_generations() = generations_.build_update(known_revision, page_size);
   }
   if (!update.generations().is_partial()) {
     update.set_map_update(history_.encode_update(known_epoch));

@@ -18,21 +18,20 @@
 #include "placement/map_history.h"
 #include "placement/planner.h"
 #include "protocol/messages/generation_table.h"
-#include "protocol/release.h"
-#include "protocol/versions.h"
+#include "protocol/messages/version_codec.h"
 
 namespace kobalt {
 
 /// Returns the bytes that represent `change` in the log.
 std::string encode_change(const proto::StateChange& change);
 
-/// Makes `change` state its schema, unless that is Release::kPrevious, which has no such field.
-void set_schema(proto::StateChange& change, Release schema);
-Release get_stated_schema(const proto::StateChange& change);
+/// Returns version 1 if `change` states none.
+ClusterVersion get_stated_version(const proto::StateChange& change);
+void set_stated_version(proto::StateChange& change, ClusterVersion version);
 
 /// Returns the snapshot with which a cluster starts: epoch 1, no servers and empty rows.
 proto::StateChange build_initial_snapshot(std::uint32_t partition_count,
-                                          Release schema = Release::kCurrent);
+                                          ClusterVersion version = kCurrentVersion);
 
 /// Appends a serialized message as a field of another.
 void append_field(std::string& message, unsigned field_number, std::string_view content);
@@ -70,14 +69,15 @@ class ClusterState {
       Epoch known_epoch, std::uint64_t known_revision,
       int page_size = GenerationTable::kDefaultPageSize) const;
 
-  [[nodiscard]] ClusterVersion get_version() const {
-    return is_finalized() ? kCurrentVersion : ClusterVersion::kVersion1;
-  }
+  /// The state holds nothing that a program of this version would misread.
+  [[nodiscard]] ClusterVersion get_version() const { return version_; }
+  /// Returns whether the state is that of a stopped cluster of version 1, which has no commit ids.
+  /// Its only possible change is the migration to kMinPeerVersion.
+  [[nodiscard]] bool needs_migration() const { return version_ < kMinPeerVersion; }
   [[nodiscard]] bool is_enabled(Feature feature) const {
     return kobalt::is_enabled(get_version(), feature);
   }
-  /// Until the upgrade is finalized, the state holds no field that Release::kPrevious lacks.
-  [[nodiscard]] bool is_finalized() const { return schema_ == Release::kCurrent; }
+  [[nodiscard]] bool is_finalized() const { return !needs_migration(); }
 
   [[nodiscard]] const MapHistory& get_history() const { return history_; }
   [[nodiscard]] const ClusterMap& get_map() const { return history_.get_map(); }
@@ -88,9 +88,9 @@ class ClusterState {
   [[nodiscard]] std::uint64_t get_sequence() const { return sequence_; }
   /// Returns the sequence of the last commit that was not empty.
   [[nodiscard]] std::uint64_t get_change_sequence() const {
-    return is_finalized() ? commits_.change_sequence() : sequence_;
+    return needs_migration() ? sequence_ : commits_.change_sequence();
   }
-  /// Empty until the upgrade is finalized.
+  /// Empty while the state needs its migration.
   [[nodiscard]] const proto::CommitHistory& get_commits() const { return commits_; }
   /// Returns the volumes that the last change edited.
   [[nodiscard]] const auto& get_changed_volume_ids() const { return changed_volume_ids_; }
@@ -171,7 +171,7 @@ class ClusterState {
   void count_volume(const proto::VolumeRecord& volume, int increment);
   void index_volume(const proto::VolumeRecord& volume, bool is_added);
 
-  Release schema_ = Release::kPrevious;
+  ClusterVersion version_ = ClusterVersion::kVersion1;
   MapHistory history_;
   absl::flat_hash_map<ServerId, std::uint32_t> partition_counts_;
   /// Per partition, an epoch since which all of its `replicas` have been members.

@@ -8,14 +8,15 @@
 namespace kobalt {
 
 void finalize_upgrade(ChangeDraft& draft) {
-  KOBALT_CHECK(!draft.is_finalized());
+  KOBALT_CHECK(draft.get_version() < kCurrentVersion);
   spdlog::info("finalizing the upgrade at sequence={}", draft.get_next_sequence());
-  draft.mark_finalized();
+  draft.raise_version(kCurrentVersion);
+  draft.log_action({"cluster.finalize-upgrade", "cluster"});
 }
 
-Result<void> check_server_release(bool is_finalized, Release release, ErrorCode code) {
-  if (is_finalized && release == Release::kPrevious &&
-      !is_mutated("upgrade_admit_outdated_server")) {
+Result<void> check_server_version(ClusterVersion cluster_version, ClusterVersion server_version,
+                                  ErrorCode code) {
+  if (server_version < cluster_version && !is_mutated("upgrade_admit_outdated_server")) {
     return make_error(code,
                       "the cluster's upgrade is finalized, and this server runs the previous "
                       "release; install the current release");
@@ -23,8 +24,8 @@ Result<void> check_server_release(bool is_finalized, Release release, ErrorCode 
   return {};
 }
 
-Result<void> check_registering_release(const ChangeDraft& draft) {
-  return check_server_release(draft.is_finalized(), draft.get_caller().release,
+Result<void> check_registering_version(const ChangeDraft& draft) {
+  return check_server_version(draft.get_version(), draft.get_caller().version,
                               ErrorCode::kFailedPrecondition);
 }
 

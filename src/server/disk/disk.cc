@@ -182,7 +182,8 @@ LogPosition Disk::publish_position() const {
 
 void Disk::maintain_store() {
   const std::uint64_t size_bytes = device_->get_size_bytes();
-  if (!context_.is_finalized || std::exchange(maintained_size_bytes_, size_bytes) == size_bytes) {
+  if (!context_.is_finalized || context_.options.keeps_first_disk_format ||
+      std::exchange(maintained_size_bytes_, size_bytes) == size_bytes) {
     return;
   }
   // An error closes the disk, and both steps are repeated when it has returned.

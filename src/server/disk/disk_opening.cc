@@ -245,9 +245,10 @@ void Disk::format_device() {
   goal_ = proto::DISK_GOAL_USE;
   recent_outage_count_ = status_ == DiskStatus::kBlank ? 0 : recent_outage_count_;
   create_store();
-  store_->format_disk({context_.cluster_id, context_.options.server_id, disk_id_},
-                      context_.is_finalized ? DiskFormat::kVersion2 : DiskFormat::kVersion1,
-                      continue_with(&Disk::activate_store));
+  store_->format_disk(
+      {context_.cluster_id, context_.options.server_id, disk_id_},
+      context_.options.keeps_first_disk_format ? DiskFormat::kVersion1 : DiskFormat::kVersion2,
+      continue_with(&Disk::activate_store));
 }
 
 void Disk::handle_salvaged(const Result<void>& result) {

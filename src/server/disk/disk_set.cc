@@ -57,7 +57,7 @@ DiskSet::DiskSet(EventLoop& loop, ClusterId cluster_id, const ServerOptions& opt
   if (proto::DiskPaths paths; paths.ParseFromString(options.saved_path_changes)) {
     learn_paths(paths);
   }
-  view.call_when_finalized([this] { context_.is_finalized = true; });
+  view.call_at_version(kMinPeerVersion, [this] { context_.is_finalized = true; });
   view.call_when_enabled(Feature::kAwaitedMembers,
                          [this] { context_.verifies_log_ends = !context_.options.trusts_flushes; });
   maintenance_timer_.start(kMaintenanceInterval, [this] { maintain_disks(); });
@@ -232,7 +232,7 @@ Result<void> DiskSet::check_disk(const Disk& disk) {
       other->forget_identity();
     }
   }
-  view_.learn_finalization(disk.get_record().is_finalized());
+  view_.learn_version(disk.get_record().cluster_version());
   if (!has_registration_) {
     return {};
   }
@@ -433,8 +433,9 @@ void DiskSet::restore_lost_registration() {
 void DiskSet::set_registration(proto::Registration registration) {
   registration_ = std::move(registration);
   if (registration_.may_be_lost() &&
-      std::ranges::any_of(select_open_disks(disks_),
-                          [](const Disk* disk) { return disk->get_record().is_finalized(); })) {
+      std::ranges::any_of(select_open_disks(disks_), [](const Disk* disk) {
+        return disk->get_record().cluster_version() != proto::CLUSTER_VERSION_1;
+      })) {
     restore_lost_registration();
   }
   has_registration_ = true;
