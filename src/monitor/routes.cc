@@ -36,12 +36,16 @@ void handle_registration_query(Leader& leader, proto::GetRegistrationRequest req
   }
   // The stale mark is committed ahead of the query, which it then fails.
   const bool is_stale = leader.detect_stale_state(request.server_id(), request.known_state());
+  // An unknown server must open its disks first, which may show that etcd was erased.
+  const bool is_identified =
+      request.has_known_state() ||
+      leader.get_state().get_servers().contains(static_cast<ServerId>(request.server_id()));
   // The finalizing commit may need this server's vote, so its refusal cannot wait behind that
   // commit.
   if (const Result<void> supported =
           check_server_version(leader.get_pipeline().get_logged_version(),
                                responder.get_caller().version, ErrorCode::kFailedPrecondition);
-      !supported && !is_stale) {
+      !supported && !is_stale && is_identified) {
     responder.send_error(supported.error());
     return;
   }

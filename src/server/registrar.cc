@@ -144,6 +144,13 @@ Result<void> Registrar::validate_machine() const {
 
 Result<void> Registrar::validate_monitors() const {
   const proto::Registration& registration = disks_.get_registration();
+  if (view_.get_version() > decode_version(registration.cluster_version()) &&
+      disks_.lacks_registered_disks()) {
+    return make_error(ErrorCode::kConflict,
+                      "the server's disks were used with a finalized state, and the upgrade is not "
+                      "finalized; wipe them if they were formatted while etcd was lost, or run "
+                      "`kobalt cluster finalize-upgrade --force`");
+  }
   for (const Disk* disk : select_open_disks(disks_.get_disks())) {
     if (check_rollback(disk->get_record(), disk->build_state(), registration) ==
         RollbackVerdict::kAheadOfMonitors) {

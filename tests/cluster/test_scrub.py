@@ -30,7 +30,7 @@ def generate_metadata_block():
 
 def replace_block(cluster, name, block, replacement):
     """Leaves the disk as if the write of `block` had not reached an address with `replacement`."""
-    (path,) = cluster.get_disk_paths(name)
+    (path,) = (path for path in cluster.get_disk_paths(name) if block in path.read_bytes())
     with path.open("r+b") as disk:
         os.pwrite(disk.fileno(), replacement, disk.read().index(block))
         os.fsync(disk.fileno())

@@ -53,7 +53,7 @@ def test_rolling_upgrade_of_an_unfinalized_cluster_changes_nothing(previous_clus
 
     def return_to_previous_release(name):
         cluster.program = [previous]
-        restart_as(previous, cluster, name)
+        cluster.start_processes(name)
         cluster.wait_until_healthy()
 
     cluster = previous_cluster
@@ -75,6 +75,7 @@ def test_rolling_upgrade_of_an_unfinalized_cluster_changes_nothing(previous_clus
         lambda: "formats of release 0.1.0" in cluster.run_kobalt("status", check=False).stdout,
         "status names the upgrade step",
     )
+    cluster.stop_processes("monitor-1")
     return_to_previous_release("monitor-1")
     assert not get_upgrade_status(cluster)["is_finalized"]
     assert read_catalog(cluster) == manifest["catalog"]
