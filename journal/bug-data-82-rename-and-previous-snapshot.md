@@ -12,8 +12,3 @@
   release does at any restart.
 - **Test.** `test_snapshot_of_previous_gateway_is_not_resumed_under_a_reused_name`, and the expected failure
   `test_snapshot_on_a_previous_gateway_survives_a_rename`.
-
-## Fix
-
-The fault is in a released program, and guards in the monitors covered only some of its forms. Monitors and servers now
-[refuse every program of 0.1.0](cluster-version.md). `test_unsupported_release.py` checks that.

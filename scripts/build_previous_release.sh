@@ -4,8 +4,8 @@
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-# Release 0.2.0.
-readonly COMMIT=43019dac50a4df83c3d62bd6cf30dc6862445a15
+# Release 0.1.0.
+readonly COMMIT=683141244fd61fc84490d2b87c5a011b4fd871d7
 readonly DIRECTORY=$PWD/build/previous-release/$COMMIT
 
 if [[ -n ${KOBALT_PREVIOUS_BIN_DIRECTORY:-} ]]; then
@@ -16,7 +16,7 @@ fi
 build_programs() {
   if ! git cat-file -e "$COMMIT^{commit}"; then
     echo "error: the git history lacks commit $COMMIT; run 'git fetch --unshallow'," \
-      "or set KOBALT_PREVIOUS_BIN_DIRECTORY to the programs of release 0.2.0"
+      "or set KOBALT_PREVIOUS_BIN_DIRECTORY to the programs of release 0.1.0"
     return 1
   fi
   git archive --prefix=source/ "$COMMIT" | tar --extract --directory "$DIRECTORY"

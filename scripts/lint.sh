@@ -1,22 +1,17 @@
 #!/usr/bin/env bash
 # Checks the format and lint rules of C++, Python and shell files.
 #
-# Usage: scripts/lint.sh [--fix | --skip-tidy] [PATH...]
-#   PATH         a file or directory, relative to the repository's root (default: everything)
-#   --fix        apply the formatters, and ruff's safe fixes, first
-#   --skip-tidy  omit clang-tidy, the only check that takes minutes
+# Usage: scripts/lint.sh [--fix] [PATH...]
+#   PATH   a file or directory, relative to the repository's root (default: everything)
+#   --fix  apply the formatters, and ruff's safe fixes, first
 #
 # micromamba must be in PATH: it installs ruff and clang-tidy from conda-forge into build/.
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
 is_fixing=false
-should_run_tidy=true
 if [[ ${1:-} == --fix ]]; then
   is_fixing=true
-  shift
-elif [[ ${1:-} == --skip-tidy ]]; then
-  should_run_tidy=false
   shift
 fi
 paths=("$@")
@@ -89,9 +84,7 @@ check_cpp() {
   # Headers are checked through the sources that include them. A source outside the build gets the
   # flags of the most similar one inside it.
   mapfile -t sources < <(select_files '\.(c|cc)$')
-  if ! $should_run_tidy || ((${#sources[@]} == 0)); then
-    return "$status"
-  fi
+  ((${#sources[@]} > 0)) || return "$status"
   local schema_targets
   mapfile -t schema_targets < <(sed -n 's/^kobalt_add_schema(\(.*\))$/\1/p' src/*/CMakeLists.txt)
   build_preset release "${schema_targets[@]}" >/dev/null || return

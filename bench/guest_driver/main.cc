@@ -6,8 +6,7 @@
 //   {"jobs": [{"guest": 0, "group": "quiet", ...}, ...]}   starts a run; see parse_job_options
 //   {"rate_factor": 2}                                     scales the rates of the running jobs
 //   {"should_stop": true}                                  ends the run, or waits for its end
-// The report that answers the last has an entry per group, and "combined" for all of them. With
-// "has_histograms": true, it has each second's histogram.
+// With "has_histograms": true, the report that answers the last has each second's histogram.
 
 #include <deque>
 #include <future>
@@ -80,7 +79,6 @@ Result<Json> execute_run(const Guests& guests, const Json& job_list, std::size_t
     jobs.emplace_back(*guests.at(job.at("guest")), parse_job_options(job), control);
     thread_jobs.at(job.at("thread")).push_back(&jobs.back());
     groups[job.at("group")].push_back(&jobs.back());
-    groups["combined"].push_back(&jobs.back());
   }
   std::vector<std::future<Result<void>>> threads;
   threads.reserve(thread_count);

@@ -17,8 +17,6 @@ from kobalt_bench.process_usage import read_cpu_seconds
 JsonObject = dict[str, Any]
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
-# They transfer no data, and start no process that would inherit their priority.
-CONTROL_COMMANDS = ("map", "server", "snapshot", "status", "wait")
 
 
 class Cluster:
@@ -30,10 +28,7 @@ class Cluster:
         self.environment = {"KOBALT_CONFIG": str(directory / "kobalt.toml")}
 
     def start_command(self, *arguments: object) -> subprocess.Popen[str]:
-        # An operator's commands run on another machine, so they must not delay the guests here.
-        is_control_command = arguments[0] in CONTROL_COMMANDS
-        launcher = (*(("chrt", "--idle", "0") if is_control_command else ()), *self.launcher)
-        return start_program(*launcher, self.program, *arguments, environment=self.environment)
+        return start_program(*self.launcher, self.program, *arguments, environment=self.environment)
 
     def run_command(self, *arguments: object) -> str:
         return check_process(self.start_command(*arguments))

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 from kobalt_bench import failure_scenarios as scenarios
-from kobalt_bench import guest_scenarios, large_partitions
+from kobalt_bench import guest_scenarios
 from kobalt_bench.cluster import add_cluster_arguments
 from kobalt_bench.control import exit_on_error, report_progress
 from kobalt_bench.failure_results import (
@@ -36,11 +36,6 @@ Scenario = Callable[[Testbed, str, str], Result]
 SMALL_REQUEST_SCENARIOS = {
     *("packet-loss", "attach", "trim", "export", "snapshot-deletion", "start-together"),
     *("dead-disk", "hung-disk", "expansion"),
-    *(
-        f"{size}-{label}"
-        for size in large_partitions.SHAPES
-        for label in large_partitions.SCENARIOS
-    ),
 }
 # What --short leaves out.
 LONG_RUN_PATTERNS = (
@@ -103,12 +98,6 @@ GROUPS = (
         {"disk-bound": scenarios.measure_rack_loss},
     ),
     Group(UNPACED_DISKS, {"unpaced": scenarios.measure_unpaced_rebuild}),
-    *(
-        Group(
-            shape, {f"{size}-{label}": each for label, each in large_partitions.SCENARIOS.items()}
-        )
-        for size, shape in large_partitions.SHAPES.items()
-    ),
     Group(MANY_SERVERS, {"expansion": scenarios.measure_expansion}),
     Group(
         dataclasses.replace(MANY_SERVERS, server_count=1000, data_bytes=240 * MIB, guest_count=60),
@@ -141,8 +130,6 @@ def run_groups(options: argparse.Namespace) -> Iterator[Result]:
                 data_bytes=group.shape.data_bytes // options.size_divisor,
             )
             with start_testbed(options, shape) as testbed:
-                if options.rate:
-                    testbed.offered_iops = dict.fromkeys(WORKLOADS, options.rate)
                 for _, _, workload in cases:
                     testbed.measure_rate(workload)
                 for name, scenario, workload in cases:
@@ -160,7 +147,6 @@ def parse_options() -> argparse.Namespace:
     add_cluster_arguments(parser)
     add_driver_argument(parser)
     parser.add_argument("--load-fraction", type=float, default=0.5, help="of the peak")
-    parser.add_argument("--rate", type=int, help="IOPS to offer instead of a part of the peak")
     parser.add_argument(
         "--size-divisor", type=int, choices=(1, 2), default=1, help="shrinks the disks and the data"
     )

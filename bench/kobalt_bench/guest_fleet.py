@@ -20,8 +20,6 @@ QEMU_DEPTH = 16
 SWEEP_REQUEST_BYTES = 256 * KIB
 # Quiet guests have their own thread, so that verifying the others' data does not delay them.
 QUIET_GROUP = "quiet"
-# The entry of a report that covers the requests of all groups.
-COMBINED_GROUP = "combined"
 THREAD_COUNT = 7
 
 

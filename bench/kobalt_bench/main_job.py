@@ -1,4 +1,4 @@
-"""Measures peak throughput, and then latency while one server is killed and rebuilt.
+"""Measures peak throughput, and then latency while one of six servers is killed and rebuilt.
 
 Every read is verified. Needs 24 GiB in --directory.
 """
@@ -25,14 +25,9 @@ def main() -> None:
     add_option = parser.add_argument
     add_option("--profile", choices=PROFILES, default="production")
     add_option("--workload", choices=WORKLOADS, default="mixed")
-    add_option(
-        "--servers", type=int, choices=(6, 40), default=6, help="with the same guests and data"
-    )
     add_option("--rate", type=int, help="IOPS during the loss (default: a share of the peak)")
     add_option("--json", action="store_true", help="print both reports, with timelines")
     options = parser.parse_args()
-    if options.profile == "fresh" and options.servers != parser.get_default("servers"):
-        parser.error("--servers needs --profile production")
     run_job, list_rows = PROFILES[options.profile]
     with exit_on_error():
         result = run_job(options)

@@ -10,7 +10,6 @@ from kobalt_bench.cluster import Cluster, JsonObject, start_cluster
 from kobalt_bench.control import report_progress
 from kobalt_bench.figure import format_percentiles
 from kobalt_bench.guest_fleet import (
-    COMBINED_GROUP,
     QUIET_GROUP,
     SWEEP_REQUEST_BYTES,
     GuestFleet,
@@ -80,18 +79,12 @@ def measure_server_loss(
 
 def run_job(options: argparse.Namespace) -> JsonObject:
     job = WORKLOADS[options.workload]
-    disk_bytes = production_profile.compute_disk_bytes(options.servers)
-    arguments = (
-        *production_profile.build_cluster_arguments(
-            disk_bytes, production_profile.DATA_BYTES, options.servers
-        ),
-        *("--gateways", GATEWAY_COUNT, "--rebuild-delay", "5s"),
-    )
+    arguments = ("--gateways", GATEWAY_COUNT, "--rebuild-delay", "5s")
     volume_bytes = production_profile.DATA_BYTES // GUEST_COUNT
     volume_bytes -= volume_bytes % SWEEP_REQUEST_BYTES
     report_progress(f"Starting {GUEST_COUNT} guests in {options.directory}")
     with (
-        start_cluster(options, arguments) as cluster,
+        start_cluster(options, (*production_profile.CLUSTER_ARGUMENTS, *arguments)) as cluster,
         start_fleet(options, cluster, GUEST_COUNT, volume_bytes) as fleet,
     ):
         report_progress("Aging the volumes")
@@ -107,7 +100,7 @@ def run_job(options: argparse.Namespace) -> JsonObject:
 def list_rows(result: JsonObject) -> dict[str, str]:
     peak, loss = result["peak"], result["server_loss"]
     seconds = range(KILL_SECOND, loss["end_second"])
-    served_iops = get_mean_iops(loss[COMBINED_GROUP], seconds)
+    served_iops = sum(get_mean_iops(loss[group], seconds) for group in (QUIET_GROUP, "busy"))
     rebuild_seconds = loss["rebuild_seconds"]
     rows = {
         "Peak": f"{peak['iops']} IOPS",
@@ -119,15 +112,15 @@ def list_rows(result: JsonObject) -> dict[str, str]:
         if rebuild_seconds
         else f"over {MAX_REBUILD_SECONDS} s",
     }
-    for group, label in ((QUIET_GROUP, "Quiet"), ("busy", "Busy"), (COMBINED_GROUP, "All")):
+    for group in (QUIET_GROUP, "busy"):
         latency = loss[group]["all"]
         before = max(list_p99_milliseconds(latency, range(KILL_SECOND)))
         after = max(list_p99_milliseconds(latency, seconds))
         rows |= {
-            f"  {label} guests": format_percentiles(latency),
-            f"  {label}, affected partitions": format_percentiles(loss[group]["watched"]),
-            f"  {label}, worst second's p99": f"{before:.1f} ms until the kill, "
+            f"  {group.title()} guests": format_percentiles(latency),
+            f"  {group.title()}, affected partitions": format_percentiles(loss[group]["watched"]),
+            f"  {group.title()}, worst second's p99": f"{before:.1f} ms until the kill, "
             f"{after:.1f} ms from it",
         }
-    p99s = list_p99_milliseconds(loss[COMBINED_GROUP]["all"], seconds)
-    return rows | {"  All, each second's p99, ms": " ".join(f"{p99:.0f}" for p99 in p99s)}
+    p99s = list_p99_milliseconds(loss[QUIET_GROUP]["all"], seconds)
+    return rows | {"  Quiet, each second's p99, ms": " ".join(f"{p99:.0f}" for p99 in p99s)}

@@ -5,8 +5,6 @@ from kobalt_bench.units import KIB, MIB
 SERVER_COUNT = 6
 DISK_COUNT = 2
 DISK_BYTES = 2048 * MIB
-# On a smaller disk, the log and the reserves would leave too little room for a rebuild.
-MIN_DISK_BYTES = 512 * MIB
 REPLICA_COUNT = 3
 FILL_PERCENT = 60
 
@@ -21,18 +19,11 @@ def compute_index_cache_bytes(stored_bytes: int) -> int:
     return int(0.02 * 32 * stored_bytes / (4 * KIB))
 
 
-def compute_disk_bytes(server_count: int) -> int:
-    """Spreads the capacity of SERVER_COUNT servers over `server_count`."""
-    return max(DISK_BYTES // MIB * SERVER_COUNT // server_count * MIB, MIN_DISK_BYTES)
-
-
-def build_cluster_arguments(
-    disk_bytes: int, data_bytes: int, server_count: int = SERVER_COUNT
-) -> tuple[object, ...]:
+def build_cluster_arguments(disk_bytes: int, data_bytes: int) -> tuple[object, ...]:
     """Returns the arguments of `kobalt dev up`."""
-    index_cache_bytes = compute_index_cache_bytes(REPLICA_COUNT * data_bytes // server_count)
+    index_cache_bytes = compute_index_cache_bytes(REPLICA_COUNT * data_bytes // SERVER_COUNT)
     return (
-        *("--servers", server_count, "--disks", DISK_COUNT, "--disk-size", disk_bytes),
+        *("--servers", SERVER_COUNT, "--disks", DISK_COUNT, "--disk-size", disk_bytes),
         *("--index-cache", index_cache_bytes, "--tls"),
     )
 

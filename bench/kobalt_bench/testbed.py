@@ -39,7 +39,7 @@ class ClusterShape:
     guest_count: int = 360
     rebuild_delay: str = "3s"
     arguments: Sequence[object] = ()
-    # Runs before the guests' volumes are created.
+    # Runs before the first volume is created.
     prepare_cluster: Callable[[Cluster], None] | None = None
 
     def build_arguments(self) -> list[object]:

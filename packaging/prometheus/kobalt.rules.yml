@@ -16,7 +16,7 @@ groups:
         annotations:
           summary: "{{ $labels.kind }}: {{ $value }} findings about volumes. Run kobalt status."
       - alert: KobaltFaultFound
-        expr: max without (instance) (kobalt_cluster_findings{kind!~"request_waits|damaged_blocks|low_space|maintenance"})
+        expr: max without (instance) (kobalt_cluster_findings{kind!~"request_waits|damaged_blocks|low_space"})
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.kind }}: {{ $labels.subject }}. Run kobalt status."

@@ -39,7 +39,7 @@ Result<void> check_protocol(Session& session, const AttachmentOptions& options) 
     return check_migration_protocol(*options.protocol);
   }
   return session.call_monitor(kGetUpgradeStatus, {}).and_then([](const auto& status) {
-    return get_cluster_version(status) >= kMinPeerVersion
+    return status.is_finalized()
                ? Result<void>()
                : make_error(ErrorCode::kFailedPrecondition,
                             "--protocol vhost-user needs `kobalt cluster finalize-upgrade` first");

@@ -78,13 +78,11 @@ Result<proto::ListedDisk> add_disk(Session& session, ServerId server_id, const s
       .map([&] { return added; });
 }
 
-Result<void> set_disk_goal(Session& session, const std::string& disk_id, proto::DiskGoal goal,
-                           bool is_data_loss_confirmed) {
+Result<void> set_disk_goal(Session& session, const std::string& disk_id, proto::DiskGoal goal) {
   return parse_disk_id(disk_id).and_then([&](std::uint64_t parsed_id) {
     proto::SetDiskGoalRequest request;
     request.set_disk_id(parsed_id);
     request.set_goal(goal);
-    request.set_is_data_loss_confirmed(is_data_loss_confirmed);
     return session.call_monitor(kSetDiskGoal, request).map(kIgnoreReply);
   });
 }

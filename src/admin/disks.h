@@ -18,7 +18,6 @@ Result<proto::ListDisksReply> fetch_disks(Session& session, ServerId server_id);
 Result<proto::ListedDisk> add_disk(Session& session, ServerId server_id, const std::string& path);
 
 /// Starts or cancels a disk's drain, or starts its removal. Does not wait for the moves.
-Result<void> set_disk_goal(Session& session, const std::string& disk_id, proto::DiskGoal goal,
-                           bool is_data_loss_confirmed = false);
+Result<void> set_disk_goal(Session& session, const std::string& disk_id, proto::DiskGoal goal);
 
 }  // namespace kobalt

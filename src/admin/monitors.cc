@@ -10,6 +10,7 @@
 #include "deploy/etcd_membership.h"
 #include "io/socket_address.h"
 #include "protocol/messages/machine_methods.h"
+#include "protocol/messages/upgrade_methods.h"
 
 namespace kobalt {
 namespace {
@@ -41,8 +42,15 @@ std::string complete_address(const MonitorSet& monitors, const std::string& addr
 
 Result<MonitorSurvey> prepare_change(Session& session) {
   Result<MonitorSurvey> survey = survey_monitors(session);
-  if (!survey) {
-    return survey;
+  const auto upgrade = survey.and_then(
+      [&](const MonitorSurvey& /*survey*/) { return session.call_monitor(kGetUpgradeStatus, {}); });
+  if (!upgrade) {
+    return forward_error(upgrade);
+  }
+  if (!upgrade->is_finalized()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "changing the monitors requires a finalized upgrade; run `kobalt cluster "
+                      "finalize-upgrade`");
   }
   if (survey->monitors.addresses.size() != survey->monitors.etcd_endpoints.size()) {
     return make_error(ErrorCode::kFailedPrecondition,

@@ -31,8 +31,7 @@ Result<std::vector<ServerId>> select_servers(Session& session, const ServerSelec
 }  // namespace
 
 Result<std::vector<ServerId>> set_membership(Session& session, const ServerSelection& selection,
-                                             proto::Membership membership,
-                                             bool is_data_loss_confirmed) {
+                                             proto::Membership membership) {
   Result<std::vector<ServerId>> server_ids = select_servers(session, selection);
   if (!server_ids) {
     return server_ids;
@@ -42,7 +41,6 @@ Result<std::vector<ServerId>> set_membership(Session& session, const ServerSelec
     request.set_server_id(*server_id);
     request.mutable_following_server_ids()->Add(server_id + 1, server_ids->end());
     request.set_membership(membership);
-    request.set_is_data_loss_confirmed(is_data_loss_confirmed);
     if (const auto reply = session.call_monitor(kSetMembership, request); !reply) {
       return forward_error(reply);
     }

@@ -17,8 +17,7 @@ struct ServerSelection {
 /// Starts or cancels the servers' drain, or starts their removal, and returns their ids. Changes
 /// nothing unless all of them can leave. Does not wait for the moves.
 Result<std::vector<ServerId>> set_membership(Session& session, const ServerSelection& selection,
-                                             proto::Membership membership,
-                                             bool is_data_loss_confirmed = false);
+                                             proto::Membership membership);
 
 /// Fails with kFailedPrecondition if stopping the servers would stall a partition.
 Result<void> check_ok_to_stop(Session& session, const ServerSelection& selection);

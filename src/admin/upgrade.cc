@@ -1,6 +1,5 @@
 #include "admin/upgrade.h"
 
-#include "admin/cluster_version.h"
 #include "base/units.h"
 #include "protocol/messages/upgrade_methods.h"
 
@@ -16,17 +15,7 @@ std::string summarize_processes(const google::protobuf::RepeatedPtrField<std::st
 Result<void> request_finalization(Session& session, bool ignores_down_processes) {
   proto::FinalizeUpgradeRequest request;
   request.set_ignores_down_processes(ignores_down_processes);
-  return session.call_monitor(kFinalizeUpgrade, request)
-      .and_then([&](const proto::Empty& /*reply*/) { return fetch_cluster_version(session); })
-      .and_then([](ClusterVersion version) -> Result<void> {
-        // An outdated leader confirms the upgrade to its own release.
-        if (version < kCurrentVersion) {
-          return make_error(ErrorCode::kFailedPrecondition,
-                            "the leading monitor runs the previous release; upgrade every monitor "
-                            "and server first");
-        }
-        return {};
-      });
+  return session.call_monitor(kFinalizeUpgrade, request).map(kIgnoreReply);
 }
 
 std::string describe_upgrade(const proto::UpgradeStatus& status) {

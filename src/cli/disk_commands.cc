@@ -19,7 +19,6 @@ struct GoalOptions {
   /// The disk's state after the change, in words.
   std::string outcome;
   std::string disk_id;
-  bool is_data_loss_confirmed = false;
 };
 
 Result<void> run_list(Session& session, const GlobalOptions& global, const DiskOptions& options) {
@@ -50,12 +49,11 @@ Result<void> run_add(Session& session, const GlobalOptions& global, const DiskOp
 
 Result<void> run_goal_change(Session& session, const GlobalOptions& global,
                              const GoalOptions& options) {
-  return set_disk_goal(session, options.disk_id, options.goal, options.is_data_loss_confirmed)
-      .map([&] {
-        print_outcome(global.is_json, {{"id", options.disk_id}},
-                      fmt::format("Disk {} {}. `kobalt wait --healthy` waits for the moves.",
-                                  options.disk_id, options.outcome));
-      });
+  return set_disk_goal(session, options.disk_id, options.goal).map([&] {
+    print_outcome(global.is_json, {{"id", options.disk_id}},
+                  fmt::format("Disk {} {}. `kobalt wait --healthy` waits for the moves.",
+                              options.disk_id, options.outcome));
+  });
 }
 
 Result<void> run_erase(const GlobalOptions& global, const EraseOptions& options) {
@@ -68,12 +66,9 @@ Result<void> run_erase(const GlobalOptions& global, const EraseOptions& options)
 
 void add_goal_command(const CommandGroup& group, const CommandHelp& help, GoalOptions change) {
   auto options = std::make_shared<GoalOptions>(std::move(change));
-  CLI::App& parser = group.add_command(help, make_session_action(run_goal_change, options));
-  parser.add_option("DISK_ID", options->disk_id, "From `kobalt disk list`")->required();
-  if (options->goal == proto::DISK_GOAL_REMOVE) {
-    parser.add_flag("--confirm-data-loss", options->is_data_loss_confirmed,
-                    "Stop waiting for a dead disk, and lose the writes that only it holds");
-  }
+  group.add_command(help, make_session_action(run_goal_change, options))
+      .add_option("DISK_ID", options->disk_id, "From `kobalt disk list`")
+      ->required();
 }
 
 CLI::Option* add_server_option(CLI::App& parser, DiskOptions& options, const std::string& help) {

@@ -16,7 +16,6 @@ struct MembershipOptions {
   /// A server's state after the change, in words.
   std::string outcome;
   ServerSelection selection;
-  bool is_data_loss_confirmed = false;
 };
 
 struct SelectionOptions {
@@ -60,8 +59,7 @@ Result<void> run_list(Session& session, const GlobalOptions& global) {
 
 Result<void> run_membership_change(Session& session, const GlobalOptions& global,
                                    const MembershipOptions& options) {
-  return set_membership(session, options.selection, options.membership,
-                        options.is_data_loss_confirmed)
+  return set_membership(session, options.selection, options.membership)
       .map([&](const std::vector<ServerId>& server_ids) {
         std::string text;
         for (const ServerId server_id : server_ids) {
@@ -100,12 +98,9 @@ void add_selection_options(CLI::App& parser, ServerSelection& selection) {
 void add_membership_command(const CommandGroup& group, const CommandHelp& help,
                             MembershipOptions change) {
   auto options = std::make_shared<MembershipOptions>(std::move(change));
-  CLI::App& parser = group.add_command(help, make_session_action(run_membership_change, options));
-  add_selection_options(parser, options->selection);
-  if (options->membership == proto::MEMBERSHIP_REMOVING) {
-    parser.add_flag("--confirm-data-loss", options->is_data_loss_confirmed,
-                    "Stop waiting for a dead server, and lose the writes that only it holds");
-  }
+  add_selection_options(
+      group.add_command(help, make_session_action(run_membership_change, options)),
+      options->selection);
 }
 
 }  // namespace

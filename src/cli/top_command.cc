@@ -58,15 +58,14 @@ std::string format_summary(const proto::ClusterOverview& overview) {
 
 std::string format_volumes(const proto::ClusterActivity& activity) {
   std::vector<TableRow> rows{
-      {"VOLUME", "HOLDER", "READS/S", "WRITES/S", "READ", "WRITTEN", "MEAN", "IN LIMIT"}};
+      {"VOLUME", "HOLDER", "READS/S", "WRITES/S", "READ", "WRITTEN", "MEAN"}};
   for (const proto::VolumeActivity& volume : activity.volumes()) {
     const proto::IoRates& rates = volume.rates();
     rows.push_back({volume.name(), volume.holder(), format_iops(rates.read_iops()),
                     format_iops(rates.write_iops()),
                     format_bandwidth(rates.read_bytes_per_second()),
                     format_bandwidth(rates.written_bytes_per_second()),
-                    format_latency(volume.mean_latency_nanoseconds()),
-                    format_latency(volume.mean_limit_delay_nanoseconds())});
+                    format_latency(volume.mean_latency_nanoseconds())});
   }
   return format_table(rows);
 }

@@ -22,7 +22,7 @@ void add_upgrade_command(const CommandGroup& cluster_group) {
                     "kobalt cluster finalize-upgrade"},
                    make_session_action(run_finalize_upgrade, is_forced))
       .add_flag("--force", *is_forced,
-                "Finalize although processes are down, or gateways run the previous release");
+                "Finalize although monitors or servers are down; upgrade them before they return");
 }
 
 }  // namespace kobalt

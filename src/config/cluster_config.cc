@@ -123,9 +123,6 @@ Result<void> apply_setting(ClusterConfig& config, std::string_view key, const to
   if (key == "gateway_name") {
     return assign_value(config.gateway_name, parse_string(node));
   }
-  if (key == "trust_flushes") {
-    return assign_value(config.trusts_flushes, parse_boolean(node));
-  }
   if (key == "tls") {
     return assign_value(config.is_tls_enabled, parse_boolean(node));
   }
@@ -134,8 +131,8 @@ Result<void> apply_setting(ClusterConfig& config, std::string_view key, const to
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "unknown key; the keys are cluster_id, monitor_addresses, etcd_endpoints, "
-                    "partition_count, rebuild_delay, runtime_directory, gateway_name, "
-                    "trust_flushes, tls and credential_directory");
+                    "partition_count, rebuild_delay, runtime_directory, gateway_name, tls and "
+                    "credential_directory");
 }
 
 toml::array make_array(const std::vector<std::string>& strings) {
@@ -279,9 +276,6 @@ std::string format_cluster_config(const ClusterConfig& config) {
   }
   if (!config.gateway_name.empty()) {
     table.insert("gateway_name", config.gateway_name);
-  }
-  if (config.trusts_flushes) {
-    table.insert("trust_flushes", true);
   }
   if (!config.credential_directory.empty()) {
     table.insert("credential_directory", config.credential_directory);

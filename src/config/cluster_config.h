@@ -28,8 +28,6 @@ struct ClusterConfig {
   std::string runtime_directory = "/run/kobalt";
   /// The name of this machine's gateway. Defaults to the host name.
   std::string gateway_name;
-  /// Whether this machine's drives keep every flushed write in a power cut. See ServerOptions.
-  bool trusts_flushes = false;
   /// Connections are authenticated either way.
   bool is_tls_enabled = true;
   /// Holds this machine's secrets. Defaults to `credentials` beside the configuration file.

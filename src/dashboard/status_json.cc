@@ -133,8 +133,7 @@ Json convert_to_json(const proto::VolumeActivity& volume) {
   return {{"name", volume.name()},
           {"holder", volume.holder()},
           {"rates", convert_to_json(volume.rates())},
-          {"mean_latency_nanoseconds", volume.mean_latency_nanoseconds()},
-          {"mean_limit_delay_nanoseconds", volume.mean_limit_delay_nanoseconds()}};
+          {"mean_latency_nanoseconds", volume.mean_latency_nanoseconds()}};
 }
 
 Json convert_to_json(const proto::ClusterActivity& activity) {

@@ -57,8 +57,7 @@ void LeaderLink::handle_instructions(const Result<proto::GatewayInstructions>& i
   } else {
     poll_timer_.start(std::min<Duration>(delay, kPollTimeout), [this] { send_poll(); });
   }
-  if (instructions->cluster_version() != proto::CLUSTER_VERSION_1) {
-    cluster_version_ = decode_version(instructions->cluster_version());
+  if (instructions->is_finalized()) {
     finalization_handler_();
   }
 }

@@ -9,7 +9,6 @@
 #include "gateway/exports/gateway_options.h"
 #include "io/timer.h"
 #include "protocol/messages/gateway.pb.h"
-#include "protocol/messages/version_codec.h"
 #include "protocol/rpc/monitor_channel.h"
 
 namespace kobalt {
@@ -27,11 +26,6 @@ class LeaderLink {
   LeaderLink(EventLoop& loop, MonitorChannel& monitors, const GatewayOptions& options,
              CommandHandler command_handler, Task finalization_handler);
 
-  /// Returns false until the leader has answered a poll.
-  [[nodiscard]] bool is_enabled(Feature feature) const {
-    return kobalt::is_enabled(cluster_version_, feature);
-  }
-
  private:
   void send_poll();
   void handle_instructions(const Result<proto::GatewayInstructions>& instructions);
@@ -42,7 +36,6 @@ class LeaderLink {
   const GatewayOptions& options_;
   CommandHandler command_handler_;
   Task finalization_handler_;
-  ClusterVersion cluster_version_ = kMinPeerVersion;
   std::set<std::uint64_t> running_command_ids_;
   /// The latest results, for commands that are sent again after a failover. The oldest is first.
   std::deque<proto::GatewayCommandResult> results_;

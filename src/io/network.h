@@ -34,9 +34,6 @@ class Stream {
   virtual void send_bytes(ByteSpan bytes) = 0;
   /// Queues `buffer`, which must not be modified afterwards.
   virtual void send_buffer(Buffer buffer) = 0;
-  /// Sends `bytes` at once if nothing is queued and the operating system accepts them, and
-  /// otherwise drops them. Only the stream's destruction may follow. The handler is not called.
-  virtual void send_final_bytes(ByteSpan /*bytes*/) {}
   /// Returns the bytes that the operating system has not accepted yet. The caller bounds them.
   [[nodiscard]] virtual std::size_t get_queued_bytes() const = 0;
 

@@ -71,12 +71,6 @@ void SocketStream::send_buffer(Buffer buffer) {
   }
 }
 
-void SocketStream::send_final_bytes(ByteSpan bytes) {
-  if (state_ == State::kWritable && queue_.get_size_bytes() == 0) {
-    ::send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  }
-}
-
 void SocketStream::set_receive_paused(bool is_paused) {
   is_receive_paused_ = is_paused;
   update_events();

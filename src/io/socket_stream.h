@@ -33,7 +33,6 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
   void send_bytes(ByteSpan bytes) override;
   void send_buffer(Buffer buffer) override;
-  void send_final_bytes(ByteSpan bytes) override;
   [[nodiscard]] std::size_t get_queued_bytes() const override { return queue_.get_size_bytes(); }
   void set_receive_paused(bool is_paused) override;
   [[nodiscard]] bool is_peer_closed() const override;

@@ -51,7 +51,6 @@ void handle_poll(Leader& leader, const proto::GatewayReport& report, Responder r
   }
   leader.get_gateways().record_role(report.gateway().name(),
                                     responder.get_caller().role == PeerRole::kGateway);
-  leader.get_releases().record_gateway(report.gateway().name(), responder.get_caller().version);
   leader.get_command_relay().add_poll(report, std::move(responder));
 }
 

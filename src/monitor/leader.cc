@@ -45,7 +45,7 @@ Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, 
       map_sender_(loop_, state_.get_history()),
       distributor_(context, state_, tracker_),
       quorum_(loop_, state_, std::move(content.recent_changes)),
-      pipeline_(loop_, {log, quorum_}, state_, options_.epoch_interval,
+      pipeline_(loop_, {log, quorum_, archiver_}, state_, options_.epoch_interval,
                 [this] { handle_commit(); }),
       recovery_(loop_, state_, quorum_, pipeline_, std::move(restart_handler)),
       status_(context, store_context,
@@ -58,6 +58,9 @@ Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, 
       last_round_(log.get_term() << 32),
       first_outage_token_(loop_.generate_random()),
       tick_timer_(loop_) {
+  if (!state_.is_finalized()) {
+    archiver_.emplace(context, state_, tracker_, store_context.get_keepalive_interval());
+  }
   handle_tick();
 }
 
@@ -73,6 +76,9 @@ void Leader::handle_tick() {
   // A retention runs only while `volume restore` could commit.
   if (quorum_.is_reachable() && !pipeline_.is_marked_stale()) {
     trash_time_ += tracker_.get_running_time() - previous_time;
+  }
+  if (archiver_ && !pipeline_.is_marked_stale()) {
+    archiver_->update_holders();
   }
   pipeline_.submit_policy([this](ChangeDraft& draft) { run_policies(draft); });
 }
@@ -162,7 +168,7 @@ void Leader::edit_map(ChangeDraft& draft) {
 }
 
 Result<proto::HeartbeatReply> Leader::handle_heartbeat(proto::HeartbeatRequest request,
-                                                       ClusterVersion version) {
+                                                       Release release) {
   const Result<ServerId> server_id = parse_server_id(request.server_id());
   if (!server_id) {
     return forward_error(server_id);
@@ -184,7 +190,7 @@ Result<proto::HeartbeatReply> Leader::handle_heartbeat(proto::HeartbeatRequest r
     return forward_error(validity);
   }
   if (const Result<void> supported =
-          check_server_version(pipeline_.get_logged_version(), version, ErrorCode::kConflict);
+          check_server_release(pipeline_.is_schema_raised(), release, ErrorCode::kConflict);
       !supported) {
     return forward_error(supported);
   }
@@ -195,7 +201,7 @@ Result<proto::HeartbeatReply> Leader::handle_heartbeat(proto::HeartbeatRequest r
                                 ? request.epoch()
                                 : state_.get_map().epoch;
   const bool is_behind = known_epoch < state_.get_map().epoch ||
-                         decode_version(request.cluster_version()) < state_.get_version() ||
+                         (state_.is_finalized() && !request.is_finalized()) ||
                          request.generation_revision() < state_.get_generation_revision();
   if (is_behind && (pipeline_.is_established() || is_mutated("commit_send_unconfirmed_update"))) {
     *reply.mutable_update() = state_.build_server_update(known_epoch, request.generation_revision(),
@@ -242,15 +248,14 @@ void Leader::handle_commit_poll(const proto::CommitReport& report, Responder res
 }
 
 Result<void> Leader::check_commit_related(const proto::KnownState& known) const {
-  if (pipeline_.get_logged_version() >= kMinPeerVersion || pipeline_.is_marked_stale() ||
-      !known.has_commit() || known.commit().sequence() > state_.get_sequence() ||
-      state_.is_behind(known)) {
+  if (pipeline_.is_schema_raised() || pipeline_.is_marked_stale() || !known.has_commit() ||
+      known.commit().sequence() > state_.get_sequence() || state_.is_behind(known)) {
     return {};
   }
-  return make_error(
-      ErrorCode::kConflict,
-      "the server's disks were used with a later state than this one of release 0.1.0; "
-      "wipe them if they were formatted while etcd was lost, or start the other servers");
+  return make_error(ErrorCode::kConflict,
+                    "the server's disks were used with a finalized state, and the upgrade is not "
+                    "finalized; wipe them if they were formatted while etcd was lost, or run "
+                    "`kobalt cluster finalize-upgrade --force`");
 }
 
 bool Leader::detect_stale_state(std::uint32_t server_id, const proto::KnownState& known) {

@@ -69,8 +69,7 @@ class Leader {
     return first_outage_token_ + tracker_.get_outage_revision();
   }
 
-  Result<proto::HeartbeatReply> handle_heartbeat(proto::HeartbeatRequest request,
-                                                 ClusterVersion version);
+  Result<proto::HeartbeatReply> handle_heartbeat(proto::HeartbeatRequest request, Release release);
 
   /// Returns whether a server holds more than the committed state. Either this leader was deposed,
   /// or etcd lost data; the next commit tells which, and in the second case stops the monitors.
@@ -117,6 +116,7 @@ class Leader {
   MapSender map_sender_;
   UpdateDistributor distributor_;
   CommitQuorum quorum_;
+  std::optional<Archiver> archiver_;
   TransactionPipeline pipeline_;
   RecoveryService recovery_;
   StatusService status_;

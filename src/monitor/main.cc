@@ -16,7 +16,6 @@
 #include "monitor/log/etcd_store.h"
 #include "monitor/machines/machine_service.h"
 #include "monitor/monitor.h"
-#include "monitor/upgrade/migration_guard.h"
 #include "security/cluster_runtime.h"
 #include "security/machine_agent.h"
 
@@ -88,20 +87,13 @@ Result<void> run_monitor(const ClusterConfig& config, const std::string& address
       loop, [&](auto callback) { callback(dashboard.format_metrics(monitor.is_leader())); });
   dashboard.add_routes(endpoint.get_http_server());
   api.register_methods(monitor.get_rpc_server());
-  Result<void> outcome;
-  const auto migration_guard = std::make_unique<MigrationGuard>(
-      (*runtime)->get_context(), **store, config.monitor_addresses, [&] {
-        outcome = make_error(ErrorCode::kFailedPrecondition, "{}", kMigrationAdvice);
-        loop.stop();
-      });
   return monitor.start_monitor()
       .and_then([&] { return api.start_serving(api_address, address); })
       .and_then(
           [&] { return endpoint.start_listening(http_address, derive_http_address(address)); })
-      .and_then([&] {
+      .map([&] {
         loop.run();
         start_exit_timeout(kExitTimeout);
-        return outcome;
       });
 }
 

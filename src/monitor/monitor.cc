@@ -24,7 +24,7 @@ Monitor::Monitor(const RpcContext& context, KeyValueStore& store, MonitorOptions
                      options_,
                      LogLayout(context.cluster_id),
                      context.loop.generate_random(),
-                     context.version},
+                     context.release},
       follower_(store_context_),
       election_(store_context_, follower_,
                 [this](const std::string& head_value) { claim_log(head_value); }),
@@ -65,10 +65,10 @@ void Monitor::claim_log(const std::string& head_value) {
 }
 
 void Monitor::initialize_log() {
-  proto::StateChange initial = build_initial_snapshot(options_.partition_count, context_.version);
-  initial.set_audit_capacity(options_.audit_capacity);
+  proto::StateChange initial = build_initial_snapshot(options_.partition_count, context_.release);
+  initial.set_audit_capacity(context_.release == Release::kCurrent ? options_.audit_capacity : 0);
   const std::string snapshot = encode_change(initial);
-  log_->set_next_schema(context_.version);
+  log_->set_next_schema(context_.release);
   log_->replace_content(snapshot, [this, snapshot] {
     start_leading(ReplayedLog{.state = load_state(snapshot).value()});
   });

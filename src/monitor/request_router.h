@@ -46,13 +46,7 @@ class RequestRouter {
                                               context_.loop.get_time());
       if (leader_ != nullptr) {
         leader_->get_releases().record_server(static_cast<ServerId>(request.server_id()),
-                                              responder.get_caller().version);
-        if (leader_->get_state().needs_migration() &&
-            responder.get_caller().version < kCurrentVersion) {
-          leader_->get_quorum().record_outdated_server();
-          responder.send_error({ErrorCode::kUnavailable, std::string(kMigrationAdvice)});
-          return;
-        }
+                                              responder.get_caller().release);
       }
       pass_to_leader(handler, std::move(request), std::move(responder));
     });
@@ -93,7 +87,7 @@ class RequestRouter {
   void route_usage_query(Method<Request, Reply> method, Query query) {
     const auto finish = [](Leader& leader, const Request& request, Reply reply,
                            Responder responder) {
-      if (request.needs_usage()) {
+      if (request.needs_usage() && leader.get_state().is_finalized()) {
         send_with_usage(leader.get_space_meter(), leader.get_state(), std::move(reply),
                         std::move(responder));
       } else {
@@ -146,14 +140,6 @@ class RequestRouter {
         });
   }
 
-  /// Runs `query` as route_query does.
-  template <typename Request, typename Query>
-  static void submit_query(Leader& leader, Request request, Responder responder, Query query) {
-    submit_request(leader, Scope::kQuery, std::move(request), std::move(responder), kChangeNothing,
-                   [query](Leader& confirmed, const Request& queued, const proto::Empty&,
-                           Responder pending) { pending.send_reply(query(confirmed, queued)); });
-  }
-
  private:
   /// Only the servers can tell a new cluster from one whose etcd was erased.
   static Result<void> check_catalog_known(const ChangeDraft& draft) {
@@ -162,6 +148,13 @@ class RequestRouter {
                         "the cluster has no servers yet, or etcd was erased; start the servers");
     }
     return {};
+  }
+
+  template <typename Request, typename Query>
+  static void submit_query(Leader& leader, Request request, Responder responder, Query query) {
+    submit_request(leader, Scope::kQuery, std::move(request), std::move(responder), kChangeNothing,
+                   [query](Leader& confirmed, const Request& queued, const proto::Empty&,
+                           Responder pending) { pending.send_reply(query(confirmed, queued)); });
   }
 
   template <typename Handler, typename Request>

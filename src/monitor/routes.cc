@@ -36,16 +36,12 @@ void handle_registration_query(Leader& leader, proto::GetRegistrationRequest req
   }
   // The stale mark is committed ahead of the query, which it then fails.
   const bool is_stale = leader.detect_stale_state(request.server_id(), request.known_state());
-  // An unknown server must open its disks first, which may show that etcd was erased.
-  const bool is_identified =
-      request.has_known_state() ||
-      leader.get_state().get_servers().contains(static_cast<ServerId>(request.server_id()));
   // The finalizing commit may need this server's vote, so its refusal cannot wait behind that
   // commit.
   if (const Result<void> supported =
-          check_server_version(leader.get_pipeline().get_logged_version(),
-                               responder.get_caller().version, ErrorCode::kFailedPrecondition);
-      !supported && !is_stale && is_identified) {
+          check_server_release(leader.get_pipeline().is_schema_raised() && !is_stale,
+                               responder.get_caller().release, ErrorCode::kFailedPrecondition);
+      !supported) {
     responder.send_error(supported.error());
     return;
   }
@@ -67,11 +63,11 @@ void handle_registration_query(Leader& leader, proto::GetRegistrationRequest req
   RequestRouter::submit_request(
       leader, Scope::kPositions, std::move(request), std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {
-        return check_registering_version(draft).and_then(
+        return check_registering_release(draft).and_then(
             [&] { return get_registration(draft, self.get_tracker(), queued); });
       },
       [](Leader& self, const auto& /*queued*/, proto::Registration reply, Responder pending) {
-        reply.set_cluster_version(encode_version(self.get_state().get_version()));
+        reply.set_is_finalized(self.get_state().is_finalized());
         pending.send_reply(reply);
       });
 }
@@ -86,7 +82,7 @@ void handle_registration(Leader& leader, proto::RegisterServerRequest request,
       leader, is_repetition ? Scope::kRecords : Scope::kMap, std::move(request),
       std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {
-        return check_registering_version(draft).and_then(
+        return check_registering_release(draft).and_then(
             [&] { return register_server(draft, self.get_tracker(), queued); });
       },
       [](Leader& self, const auto& queued, proto::RegisterServerReply reply, Responder pending) {
@@ -253,8 +249,14 @@ void submit_stop_check(Leader& leader, proto::CheckStopRequest request, Responde
           StatusService& status = self.get_status_service();
           if (self.get_time() < deadline && status.awaits_catch_up(server_ids, request_time)) {
             submit_stop_check(self, queued, std::move(pending), request_time, deadline);
+          } else if (const proto::CheckStopReply reply =
+                         status.check_stop(server_ids, request_time);
+                     !reply.objection().empty() && self.get_state().is_finalized() &&
+                     pending.get_caller().release == Release::kPrevious) {
+            // Release 0.1.0 does not read `objection`.
+            pending.send_error({ErrorCode::kFailedPrecondition, reply.objection()});
           } else {
-            pending.send_reply(status.check_stop(server_ids, request_time));
+            pending.send_reply(reply);
           }
         });
   });
@@ -297,16 +299,17 @@ Result<void> check_has_voters(const ClusterState& state) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the cluster has no servers yet; start or add them first");
   }
-  if (state.get_commits().sets().voter_ids().empty()) {
+  if (state.is_finalized() && state.get_commits().sets().voter_ids().empty()) {
     return make_error(ErrorCode::kUnavailable, "no server stores the catalog's commits yet");
   }
   return {};
 }
 
 /// Blank servers are a commit quorum for an erased etcd. Their volumes must not get the ids of the
-/// lost state, which a recovery brings back.
+/// lost state, which a recovery brings back. An erased etcd is always finalized.
 void randomize_first_volume_id(Leader& leader, ChangeDraft& draft) {
-  if (leader.get_options().has_random_volume_ids && draft.get_last_volume_id() == 0) {
+  if (leader.get_options().has_random_volume_ids && draft.get_state().is_finalized() &&
+      draft.get_last_volume_id() == 0) {
     draft.skip_volume_ids((std::uint64_t{1} << 40U) + (leader.generate_random() >> 24U));
   }
 }
@@ -351,7 +354,7 @@ void add_server_routes(RequestRouter& router) {
   router.route_server_request(kRegisterServer, handle_registration);
   router.route_server_request(kHeartbeat, [](Leader& leader, auto request, Responder responder) {
     responder.send_result(
-        leader.handle_heartbeat(std::move(request), responder.get_caller().version));
+        leader.handle_heartbeat(std::move(request), responder.get_caller().release));
   });
   router.route_request(kReportLinks, handle_link_report);
   router.route_request(kStopServer, handle_stop);

@@ -8,14 +8,8 @@ namespace {
 
 Result<proto::Empty> finalize_on_request(Leader& leader, ChangeDraft& draft,
                                          const proto::FinalizeUpgradeRequest& request) {
-  if (draft.get_version() == kCurrentVersion) {
+  if (draft.is_finalized()) {
     return {};
-  }
-  // Such a caller means the upgrade to its own release.
-  if (draft.get_caller().version < kCurrentVersion) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "a command line of the previous release cannot finalize this upgrade; "
-                      "install the current release");
   }
   return leader.get_releases().check_request(request).map([&] {
     finalize_upgrade(draft);
@@ -23,26 +17,11 @@ Result<proto::Empty> finalize_on_request(Leader& leader, ChangeDraft& draft,
   });
 }
 
-/// An outdated caller asks whether the features of its own release are enabled.
-proto::UpgradeStatus build_upgrade_status(Leader& leader, ClusterVersion caller_version) {
-  if (caller_version == kCurrentVersion) {
-    return leader.get_releases().build_status();
-  }
-  proto::UpgradeStatus status;
-  status.set_is_finalized(leader.get_state().get_version() >= caller_version);
-  return status;
-}
-
 }  // namespace
 
 void add_upgrade_routes(RequestRouter& router) {
-  router.route_request(kGetUpgradeStatus, [](Leader& leader, proto::Empty request,
-                                             Responder responder) {
-    const ClusterVersion caller_version = responder.get_caller().version;
-    RequestRouter::submit_query(leader, std::move(request), std::move(responder),
-                                [caller_version](Leader& self, const proto::Empty& /*request*/) {
-                                  return build_upgrade_status(self, caller_version);
-                                });
+  router.route_query(kGetUpgradeStatus, [](Leader& leader, const proto::Empty& /*request*/) {
+    return leader.get_releases().build_status();
   });
   router.route_update(kFinalizeUpgrade, RequestRouter::Scope::kRecords, finalize_on_request);
 }

@@ -77,6 +77,7 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kEchoServer.id, kServers | kGateways},
     {kStageUpdate.id, kMonitors},
     {kActivateEpoch.id, kMonitors},
+    {kAppendArchive.id, kMonitors},
     {kMeasureVolumes.id, kMonitors},
     {kMeasureExclusiveData.id, kMonitors},
     {kGetServerUpdate.id, kServers},
@@ -88,8 +89,6 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kHashBlocks.id, kServers},
     {kReadQuarantine.id, kAdmins},
     {kClearQuarantine.id, kAdmins},
-    {kListAbandonedChunks.id, kAdmins},
-    {kReadAbandonedBlocks.id, kAdmins},
     {kAcceptLostSlots.id, kAdmins},
     {kListChunks.id, kGateways},
     {kSealChunks.id, kGateways},
@@ -138,10 +137,6 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kWatchVolume.id, kGateways},
     {kOpenExport.id, kGateways},
     {kCloseExport.id, kGateways},
-    {kOpenSnapshotExport.id, kGateways},
-    {kCloseSnapshotExport.id, kGateways},
-    {kListAttachments.id, kGateways},
-    {kReportSnapshotWait.id, kGateways},
     {kReleaseVolume.id, kClients},
     {kPollGateway.id, kGateways},
     {kCallGateway.id, kAdmins},
@@ -172,8 +167,6 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kSetMaintenance.id, kAdmins},
     {kCheckStop.id, kAdmins | kServers},
     {kAcceptLoss.id, kAdmins},
-    {kListAbandonedCopies.id, kAdmins},
-    {kDeleteAbandonedCopies.id, kAdmins},
     {kListDisks.id, kAdmins | kServers},
     {kSetDiskGoal.id, kAdmins},
     {kRecoverCluster.id, kAdmins},
@@ -201,8 +194,8 @@ struct MethodRange {
 };
 
 constexpr std::initializer_list<MethodRange> kMethodsOfPreviousRelease{
-    {1, 4},     {10, 16},   {20, 22},   {30, 40},   {45, 45},   {50, 52},   {55, 56},   {72, 73},
-    {100, 105}, {110, 136}, {140, 148}, {152, 153}, {159, 166}, {170, 187}, {190, 191}, {193, 202}};
+    {1, 3},     {10, 15},   {20, 22},   {30, 34},   {100, 105}, {110, 111},
+    {120, 129}, {140, 148}, {152, 152}, {159, 166}, {200, 202}};
 
 }  // namespace
 
@@ -224,11 +217,11 @@ bool is_reserved_for_monitors(MethodId method_id) {
   return method_id < kMethodIdLimit && kCallersByMethodId[method_id] == kMonitors;
 }
 
-ClusterVersion get_required_version(MethodId method_id) {
+Release get_required_release(MethodId method_id) {
   const bool is_previous = std::ranges::any_of(kMethodsOfPreviousRelease, [&](MethodRange range) {
     return range.first_id <= method_id && method_id <= range.last_id;
   });
-  return is_previous ? kMinPeerVersion : kCurrentVersion;
+  return is_previous ? Release::kPrevious : Release::kCurrent;
 }
 
 PeerRole get_serving_role(MethodId method_id) {

@@ -3,7 +3,7 @@
 #include "base/result.h"
 #include "protocol/messages/message.h"
 #include "protocol/peer_role.h"
-#include "protocol/versions.h"
+#include "protocol/release.h"
 
 namespace kobalt {
 
@@ -13,8 +13,8 @@ Result<void> check_method_access(MethodId method_id, PeerRole role);
 /// Returns whether only monitors may call the method.
 bool is_reserved_for_monitors(MethodId method_id);
 
-/// Returns the lowest supported version that has the method.
-ClusterVersion get_required_version(MethodId method_id);
+/// Returns the oldest release that has the method.
+Release get_required_release(MethodId method_id);
 
 /// Returns the role that a listener must have to be sent a request for the method.
 PeerRole get_serving_role(MethodId method_id);

@@ -4,7 +4,6 @@
 
 #include "protocol/peer_role.h"
 #include "protocol/release.h"
-#include "protocol/versions.h"
 
 namespace kobalt {
 
@@ -16,12 +15,10 @@ struct Caller {
   std::uint64_t credential_id = 0;
   /// The newest key version in the sender's handshake. The connection may use an older one.
   std::uint32_t key_version = 0;
-  /// The lower of the two ends' versions.
-  ClusterVersion version = kCurrentVersion;
+  /// The older of the two ends' releases.
+  Release release = Release::kCurrent;
   /// Unique within the RpcServer.
   std::uint64_t connection_id = 0;
-  /// Deprecated in favor of `version`.
-  static constexpr ClusterVersion release = kCurrentVersion;
 };
 
 }  // namespace kobalt

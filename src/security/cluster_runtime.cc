@@ -52,8 +52,8 @@ ClusterRuntime::ClusterRuntime(std::unique_ptr<LinuxEventLoop> loop, const Clust
       sockets_(*loop_),
       authenticator_(*loop_, std::move(credential), get_security_mode(config),
                      get_max_unverified_count()),
-      context_{*loop_,          sockets_,         config.cluster_id, &authenticator_,
-               kCurrentVersion, get_process_id(), nullptr,           &monitors_},
+      context_{*loop_,           sockets_, config.cluster_id, &authenticator_, Release::kCurrent,
+               get_process_id(), nullptr,  &monitors_},
       reload_timer_(*loop_) {
   schedule_reload();
 }

@@ -13,19 +13,16 @@ constexpr std::size_t kMaxListedGarbageCount = 4096;
 
 }  // namespace
 
-void ClusterView::learn_version(proto::ClusterVersion version) {
-  version_ = std::max(version_, decode_version(version));
-  while (!version_tasks_.empty() && version_tasks_.begin()->first <= version_) {
-    version_tasks_.extract(version_tasks_.begin()).mapped()();
+void ClusterView::learn_finalization(bool is_finalized) {
+  if (is_finalized && !std::exchange(is_finalized_, true)) {
+    for (Task& task : std::exchange(finalization_tasks_, {})) {
+      task();
+    }
   }
 }
 
-void ClusterView::call_at_version(ClusterVersion version, Task task) {
-  if (version <= version_) {
-    task();
-  } else {
-    version_tasks_.emplace(version, std::move(task));
-  }
+void ClusterView::call_when_finalized(Task task) {
+  is_finalized_ ? task() : finalization_tasks_.push_back(std::move(task));
 }
 
 Result<void> ClusterView::apply_update(const proto::ServerUpdate& update) {
@@ -55,9 +52,10 @@ void ClusterView::activate_epoch(Epoch epoch) {
 proto::ServerUpdate ClusterView::build_update(Epoch known_epoch,
                                               std::uint64_t generation_revision) const {
   proto::ServerUpdate update;
-  update.set_cluster_version(encode_version(version_));
-  *update.mutable_generations() =
-      generations_.build_update(generation_revision, GenerationTable::kDefaultPageSize);
+  update.set_is_finalized(is_finalized_);
+  *update.mutable_generations() = generations_.build_update(
+      generation_revision,
+      is_finalized_ ? GenerationTable::kDefaultPageSize : GenerationTable::kWholeTable);
   if (!update.generations().is_partial()) {
     update.set_map_update(history_.encode_update(known_epoch));
   }
@@ -98,7 +96,7 @@ Result<void> ClusterView::admit_snapshot_read(VolumeId volume_id, const LayerSet
 }
 
 Result<void> ClusterView::apply_generations(const proto::ServerUpdate& update) {
-  learn_version(update.cluster_version());
+  learn_finalization(update.is_finalized());
   std::vector<VolumeId> volume_ids;
   bool is_list_complete = true;
   for (const proto::GenerationEntry& entry : update.generations().entries()) {

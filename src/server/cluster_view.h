@@ -2,14 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
 #include <string>
 #include <vector>
 
 #include "io/event_loop.h"
 #include "placement/map_history.h"
 #include "protocol/messages/generation_table.h"
-#include "protocol/messages/version_codec.h"
 
 namespace kobalt {
 
@@ -28,19 +26,12 @@ class ClusterView {
 
   void set_observer(Observer observer) { observer_ = std::move(observer); }
 
-  /// The server stores nothing that a program of this version would misread.
-  [[nodiscard]] ClusterVersion get_version() const { return version_; }
-  [[nodiscard]] bool is_enabled(Feature feature) const {
-    return kobalt::is_enabled(get_version(), feature);
-  }
-  /// Runs `task` when `feature` becomes enabled, or inside this call if it is already.
-  void call_when_enabled(Feature feature, Task task) {
-    call_at_version(get_required_version(feature), std::move(task));
-  }
-  void call_at_version(ClusterVersion version, Task task);
-  /// A cluster's version never decreases, so a lower one has no effect.
-  void learn_version(proto::ClusterVersion version);
-  [[nodiscard]] bool is_finalized() const { return version_ >= kMinPeerVersion; }
+  /// Until the upgrade is finalized, the server stores nothing that Release::kPrevious cannot read.
+  [[nodiscard]] bool is_finalized() const { return is_finalized_; }
+  /// Finalization is permanent, so `false` has no effect.
+  void learn_finalization(bool is_finalized);
+  /// Runs `task` when the upgrade is finalized, or inside this call if it is already.
+  void call_when_finalized(Task task);
 
   [[nodiscard]] const MapHistory& get_history() const { return history_; }
   [[nodiscard]] const ClusterMap& get_map() const { return history_.get_map(); }
@@ -62,9 +53,6 @@ class ClusterView {
   /// Returns the highest generation that the monitors have reported to this server.
   [[nodiscard]] Generation get_issued_generation(VolumeId volume_id) const {
     return generations_.get_generation(volume_id);
-  }
-  [[nodiscard]] std::uint64_t get_volume_revision(VolumeId volume_id) const {
-    return generations_.get_volume_revision(volume_id);
   }
 
   Result<void> apply_update(const proto::ServerUpdate& update);
@@ -88,8 +76,8 @@ class ClusterView {
   Result<void> apply_generations(const proto::ServerUpdate& update);
   Result<void> apply_map(std::string_view map_update);
 
-  ClusterVersion version_ = ClusterVersion::kVersion1;
-  std::multimap<ClusterVersion, Task> version_tasks_;
+  bool is_finalized_ = false;
+  std::vector<Task> finalization_tasks_;
   MapHistory history_;
   GenerationTable generations_;
   std::uint64_t deletion_revision_ = 0;

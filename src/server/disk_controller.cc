@@ -46,8 +46,6 @@ void DiskController::apply_orders(const proto::DiskOrders& orders) {
   follow_salvage_order(orders.salvage());
   balancer_.apply_orders(orders);
   apply_directives(orders);
-  context_.peers.set_given_up_peers(
-      {orders.given_up_server_ids().begin(), orders.given_up_server_ids().end()});
   if (orders.was_duplicate_refused() && !is_mutated("identity_idle_disks_keep_position")) {
     // Once the monitors have seen the new positions, no copy of the disks passes its check.
     for (Disk* disk : context_.assignment.get_disks()) {
@@ -75,13 +73,6 @@ void DiskController::add_disk(const proto::AddDiskRequest& request, Responder re
 }
 
 void DiskController::apply_directives(const proto::DiskOrders& orders) {
-  absl::btree_set<std::uint64_t> given_up_disk_ids;
-  for (const proto::DiskDirective& directive : orders.directives()) {
-    if (directive.is_data_loss_confirmed()) {
-      given_up_disk_ids.insert(directive.disk_id());
-    }
-  }
-  components_.disks.set_given_up_disks(std::move(given_up_disk_ids));
   for (Disk* disk : context_.assignment.get_disks()) {
     const auto found =
         std::ranges::find(orders.directives(), disk->get_disk_id(), &proto::DiskDirective::disk_id);

@@ -84,9 +84,9 @@ void HeartbeatSender::save_known_state() {
   Disk& disk = *context_.assignment.get_disks().front();
   proto::DiskRecord& record = disk.get_record();
   if (record.epoch() != context_.view.get_epoch() ||
-      decode_version(record.cluster_version()) != context_.view.get_version() ||
+      record.is_finalized() != context_.view.is_finalized() ||
       record.generation_revision() != context_.view.get_generation_revision()) {
-    record.set_cluster_version(encode_version(context_.view.get_version()));
+    record.set_is_finalized(context_.view.is_finalized());
     record.set_epoch(context_.view.get_epoch());
     record.set_generation_revision(context_.view.get_generation_revision());
     const DiskList changed_disks = context_.partitions.record_left_partitions()
@@ -117,7 +117,7 @@ proto::HeartbeatRequest HeartbeatSender::build_request() {
   }
   request.set_server_id(context_.options.server_id);
   request.set_incarnation(context_.incarnation);
-  request.set_cluster_version(encode_version(context_.view.get_version()));
+  request.set_is_finalized(context_.view.is_finalized());
   request.set_epoch(context_.view.get_epoch());
   request.set_generation_revision(context_.view.get_generation_revision());
   *request.mutable_disks() = components_.disks.build_states();
@@ -137,6 +137,11 @@ proto::HeartbeatRequest HeartbeatSender::build_request() {
   if (std::string problem = components_.scheduler.get_problem(); !problem.empty()) {
     request.add_problems(std::move(problem));
   }
+  if (is_leader_outdated_ && components_.disks.has_absent_disk()) {
+    request.add_problems(
+        "a disk is missing or has failed, and monitors of the previous release cannot rebuild it; "
+        "upgrade the monitors");
+  }
   return request;
 }
 
@@ -151,6 +156,7 @@ void HeartbeatSender::handle_reply(const proto::HeartbeatReply& reply) {
     return;
   }
   delivered_report_sequence_ = reply.report_sequence();
+  is_leader_outdated_ = !reply.has_disk_orders();
   components_.garbage_collector.delete_copies(reply.copies_to_delete());
   components_.disk_controller.apply_orders(reply.disk_orders());
 

@@ -55,6 +55,8 @@ class HeartbeatSender {
   std::uint64_t completed_check_round_ = 0;
   std::uint64_t scrub_round_ = 0;
   bool is_expedited_ = false;
+  /// The last reply came from release 0.1.0, which neither shows nor releases an absent disk.
+  bool is_leader_outdated_ = false;
   /// The callbacks of expedite_heartbeat, oldest first.
   std::deque<Task> waiters_;
   TimePoint last_reply_time_;

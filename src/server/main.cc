@@ -214,7 +214,6 @@ Result<void> run_server(Arguments arguments) {
   generate_random_bytes(std::as_writable_bytes(std::span(&options.position_key, 1)));
   configure_path_file(*config, options);
   options.open_position_file = std::bind_front(open_position_file, config->runtime_directory);
-  options.trusts_flushes = config->trusts_flushes;
   options.find_signatures = find_device_signatures;
   options.open_device = [&, deadline = TimePoint::clock::now() +
                                        kFirstLockTimeout](const std::string& path) {

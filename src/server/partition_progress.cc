@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "base/check.h"
 #include "base/mutation.h"
 
 namespace kobalt {
@@ -18,13 +17,9 @@ bool is_merged(MergeOutcome outcome) {
 }  // namespace
 
 bool satisfies_recovery(RecoveryState recovery, MergeOutcome outcome) {
-  if (recovery == RecoveryState::kDiskFailed && !is_mutated("r10_failed_disk_skips")) {
-    return is_merged(outcome);
-  }
   const bool may_skip =
-      recovery != RecoveryState::kUnverified || is_mutated("r10_unverified_skips");
-  return is_merged(outcome) || outcome == MergeOutcome::kSourceLost ||
-         (may_skip && outcome == MergeOutcome::kSourceUnusable);
+      recovery != RecoveryState::kDiskFailed || is_mutated("r10_failed_disk_skips");
+  return is_merged(outcome) || (may_skip && outcome == MergeOutcome::kSourceUnusable);
 }
 
 MemberList PartitionProgress::select_sources(const PartitionRow& previous_row,
@@ -88,16 +83,15 @@ bool PartitionProgress::finish_merge(std::size_t member_index, MergeOutcome outc
   return (requested_ & member) != 0;
 }
 
-void PartitionProgress::skip_member(std::size_t member_index, MergeOutcome outcome) {
-  if (satisfies_recovery(recovery_, outcome)) {
+void PartitionProgress::skip_member(std::size_t member_index) {
+  if (satisfies_recovery(recovery_, MergeOutcome::kSourceUnusable)) {
     awaited_ &= ~get_bit(member_index);
     update_state();
   }
 }
 
-bool PartitionProgress::is_synchronized(bool has_dropped_writes) const {
-  const MemberMask sources = merged_voters_ | (has_dropped_writes ? 0 : self_);
-  return (recovery_ == RecoveryState::kNone && is_replica_majority(sources)) ||
+bool PartitionProgress::is_synchronized() const {
+  return (recovery_ == RecoveryState::kNone && is_replica_majority(self_ | merged_voters_)) ||
          is_mutated("r9_always_synchronized");
 }
 
@@ -112,13 +106,6 @@ void PartitionProgress::update_state() {
   // A member with an outstanding merge was last merged before the server may have missed a write.
   const MemberMask recent_voters = merged_voters_ & ~(requested_ | running_);
   is_complete_ |= recovery_ == RecoveryState::kNone && is_replica_majority(self_ | recent_voters);
-  check_invariants();
-}
-
-void PartitionProgress::check_invariants() const {
-  KOBALT_CHECK((self_ & (awaited_ | merged_voters_)) == 0);
-  KOBALT_CHECK((awaited_ & merged_voters_) == 0);
-  KOBALT_CHECK(recovery_ == RecoveryState::kNone || (awaited_ != 0 && !is_complete_));
 }
 
 }  // namespace kobalt

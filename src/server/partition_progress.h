@@ -12,8 +12,6 @@ enum class RecoveryState : std::uint8_t {
   kNone,
   /// The server restarted without a clean stop, and the disk passed the rollback check.
   kDiskPassed,
-  /// Like kDiskPassed, but the copy may lack a write that it has acknowledged.
-  kUnverified,
   /// The copy was lost with its disk.
   kDiskFailed,
 };
@@ -23,11 +21,9 @@ enum class MergeOutcome : std::uint8_t {
   /// Everything was merged, from a member that was not recovering.
   kMergedFromVoter,
   kMergedFromRecovering,
-  /// The member may hold a write that it cannot supply now: it is unreachable, its disk is offline,
-  /// it holds a needed block only as unknown, or it holds more than the own disk has room for.
+  /// The member is unreachable, lost its copy, holds a needed block only as unknown, or holds
+  /// more than the own disk has room for.
   kSourceUnusable,
-  /// The member has lost its copy, or an operator has given it up.
-  kSourceLost,
   /// Any other error.
   kInterrupted,
 };
@@ -55,7 +51,7 @@ class PartitionProgress {
   void mark_incomplete() { is_complete_ = false; }
   /// Records whether a chunk has an unknown block or a lost slot.
   void set_damaged(bool is_damaged) { is_damaged_ = is_damaged; }
-  /// Records whether a repair has left a chunk with dropped writes, for the status.
+  /// Records whether a repair has left a chunk with dropped writes.
   void set_dropped_writes(bool has_dropped_writes) { has_dropped_writes_ = has_dropped_writes; }
 
   /// Requests a merge that starts after this call. Returns whether the caller must queue one;
@@ -65,13 +61,12 @@ class PartitionProgress {
   [[nodiscard]] bool start_merge(std::size_t member_index);
   /// Returns whether the caller must queue another merge.
   [[nodiscard]] bool finish_merge(std::size_t member_index, MergeOutcome outcome);
-  /// Records the `outcome` of an unreachable member, without affecting the merges from it.
-  void skip_member(std::size_t member_index, MergeOutcome outcome);
+  /// Records that a member is unreachable, without affecting the merges from it.
+  void skip_member(std::size_t member_index);
 
   [[nodiscard]] RecoveryState get_recovery() const { return recovery_; }
-  /// Whether the server has merged what a majority of `replicas` held in this row (rule R9). The
-  /// own copy is part of no such majority if it `has_dropped_writes`.
-  [[nodiscard]] bool is_synchronized(bool has_dropped_writes = false) const;
+  /// Whether the server has merged what a majority of `replicas` held in this row (rule R9).
+  [[nodiscard]] bool is_synchronized() const;
   /// Whether the server is not known to lack an acknowledged write.
   [[nodiscard]] bool is_complete() const { return is_complete_ && !is_damaged_; }
   [[nodiscard]] bool has_dropped_writes() const { return has_dropped_writes_; }
@@ -82,7 +77,6 @@ class PartitionProgress {
 
   [[nodiscard]] bool is_replica_majority(MemberMask members) const;
   void update_state();
-  void check_invariants() const;
 
   RecoveryState recovery_ = RecoveryState::kNone;
   bool is_complete_ = false;

@@ -26,14 +26,14 @@ TEST(PartitionProgressTest, PassedDiskFinishesWithoutUnreachableMember) {
   PartitionProgress progress = create_progress(RecoveryState::kDiskPassed, kStableRow, 1);
   run_merge(progress, 1, MergeOutcome::kMergedFromRecovering);
   EXPECT_EQ(progress.get_recovery(), RecoveryState::kDiskPassed);
-  progress.skip_member(2, MergeOutcome::kSourceUnusable);
+  progress.skip_member(2);
   EXPECT_EQ(progress.get_recovery(), RecoveryState::kNone);
 }
 
 TEST(PartitionProgressTest, FailedDiskNeedsEveryOtherMember) {
   PartitionProgress progress = create_progress(RecoveryState::kDiskFailed, kStableRow, 1);
   run_merge(progress, 1, MergeOutcome::kMergedFromVoter);
-  progress.skip_member(2, MergeOutcome::kSourceUnusable);
+  progress.skip_member(2);
   EXPECT_TRUE(run_merge(progress, 2, MergeOutcome::kSourceUnusable));
   EXPECT_EQ(progress.get_recovery(), RecoveryState::kDiskFailed);
   EXPECT_FALSE(progress.is_complete());

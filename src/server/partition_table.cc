@@ -181,9 +181,6 @@ void PartitionTable::reset_progress(PartitionId partition_id, RecoveryState reco
   const Disk* disk = assignment_.find_disk(partition_id);
   const bool is_failed =
       disk == nullptr || !disk->is_serving() || assignment_.is_failed(partition_id);
-  if (!is_failed && assignment_.is_unverified(partition_id)) {
-    recovery = RecoveryState::kUnverified;
-  }
   progress_[partition_id] = PartitionProgress(is_failed ? RecoveryState::kDiskFailed : recovery);
   recovering_count_ += is_recovering(progress_[partition_id]) ? 1 : 0;
 }
@@ -206,13 +203,6 @@ void PartitionTable::mark_chunk_recovered(const ChunkKey& key) {
     recovered_chunks_.clear();
   }
   recovered_chunks_.insert(key);
-}
-
-bool PartitionTable::has_dropped_writes(PartitionId partition_id) const {
-  const Disk* disk = assignment_.find_disk(partition_id);
-  return disk != nullptr && disk->is_serving() && !is_mutated("r9_count_dropped_writes") &&
-         std::ranges::count(disk->get_store().list_chunks_with_dropped_writes(), partition_id,
-                            &ListedChunk::partition_id) > 0;
 }
 
 proto::PartitionReport PartitionTable::build_report(const DiskList& all_disks) const {
@@ -248,7 +238,7 @@ void PartitionTable::add_to_report(PartitionId partition_id, proto::PartitionRep
   const bool is_failed =
       is_missing || is_held_[partition_id] || progress.get_recovery() == RecoveryState::kDiskFailed;
   if (view_.get_map().rows[partition_id].target.contains(server_id_) &&
-      progress.is_synchronized(has_dropped_writes(partition_id)) && !is_missing) {
+      progress.is_synchronized() && !is_missing) {
     report.add_synchronized(partition_id);
   }
   if (is_failed || !progress.is_complete()) {
@@ -256,9 +246,6 @@ void PartitionTable::add_to_report(PartitionId partition_id, proto::PartitionRep
   }
   if (is_failed || is_recovering(progress)) {
     report.add_recovering(partition_id);
-  }
-  if (progress.get_recovery() == RecoveryState::kUnverified) {
-    report.add_unverified(partition_id);
   }
   if (progress.has_dropped_writes()) {
     report.add_with_dropped_writes(partition_id);
@@ -276,7 +263,7 @@ void PartitionTable::add_to_report(PartitionId partition_id, proto::PartitionRep
 void PartitionTable::account_change(PartitionId partition_id, const PartitionProgress& previous) {
   const PartitionProgress& current = progress_[partition_id];
   if (current.get_recovery() != previous.get_recovery()) {
-    if (previous.get_recovery() >= RecoveryState::kUnverified &&
+    if (previous.get_recovery() == RecoveryState::kDiskFailed &&
         assignment_.is_writable(partition_id)) {
       assignment_.clear_failure(partition_id);
     }

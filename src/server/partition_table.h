@@ -98,12 +98,10 @@ class PartitionTable {
     if (recovery != RecoveryState::kNone && !is_recovered) {
       return recovery;
     }
-    return get_disk(partition_id).get_store().has_dropped_writes(key) ? RecoveryState::kUnverified
+    return get_disk(partition_id).get_store().has_dropped_writes(key) ? RecoveryState::kDiskPassed
                                                                       : RecoveryState::kNone;
   }
   void mark_chunk_recovered(const ChunkKey& key);
-  /// Whether a chunk of the copy has dropped writes. No move may then rely on it (rule R9).
-  [[nodiscard]] bool has_dropped_writes(PartitionId partition_id) const;
 
   /// Increases whenever build_report may return something new.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }

@@ -50,7 +50,14 @@ Registrar::Registrar(EventLoop& loop, const ServerOptions& options, DiskSet& dis
       uploader_(uploader),
       handler_(std::move(handler)),
       nonce_(loop.generate_random() | 1U),
-      step_timer_(loop) {}
+      step_timer_(loop) {
+  // An earlier incarnation has neither a position key nor a registered machine id.
+  view.call_when_finalized(lifetime_.guard([this] {
+    if (has_registered_ || has_pending_request_) {
+      request_registration();
+    }
+  }));
+}
 
 void Registrar::request_registration() {
   is_requested_ = true;
@@ -96,11 +103,7 @@ void Registrar::fetch_registration() {
 }
 
 void Registrar::check_disks(proto::Registration registration) {
-  if (decode_version(registration.cluster_version()) < kMinPeerVersion) {
-    handler_(make_error(ErrorCode::kFailedPrecondition, "{}", kMigrationAdvice));
-    return;
-  }
-  view_.learn_version(registration.cluster_version());
+  view_.learn_finalization(registration.is_finalized());
   disks_.set_registration(std::move(registration));
   disks_.open_new_paths(lifetime_.guard([this] {
     if (const auto valid = validate_machine().and_then([&] { return validate_monitors(); });
@@ -144,13 +147,6 @@ Result<void> Registrar::validate_machine() const {
 
 Result<void> Registrar::validate_monitors() const {
   const proto::Registration& registration = disks_.get_registration();
-  if (view_.get_version() > decode_version(registration.cluster_version()) &&
-      disks_.lacks_registered_disks()) {
-    return make_error(ErrorCode::kConflict,
-                      "the server's disks were used with a finalized state, and the upgrade is not "
-                      "finalized; wipe them if they were formatted while etcd was lost, or run "
-                      "`kobalt cluster finalize-upgrade --force`");
-  }
   for (const Disk* disk : select_open_disks(disks_.get_disks())) {
     if (check_rollback(disk->get_record(), disk->build_state(), registration) ==
         RollbackVerdict::kAheadOfMonitors) {
@@ -197,8 +193,11 @@ void Registrar::store_pending_incarnation() {
   has_failure |= disks_.add_absent_disks(request_);
   for (Disk* disk : open_disks_) {
     proto::DiskRecord& record = disk->get_record();
-    add_pending_incarnation(record, registration, disk->get_disk_id(), disk->get_index(), nonce_);
-    record.mutable_incarnations()->rbegin()->set_position_key(options_.position_key ^ nonce_);
+    add_pending_incarnation(record, registration, disk->get_disk_id(), disk->get_index(),
+                            view_.is_finalized() ? nonce_ : 0);
+    if (view_.is_finalized()) {
+      record.mutable_incarnations()->rbegin()->set_position_key(options_.position_key ^ nonce_);
+    }
     record.set_has_unassigned_failure(has_failure);
     if (request_.has_disk_paths()) {
       *record.mutable_paths() = request_.disk_paths();
@@ -264,7 +263,7 @@ void Registrar::handle_reply(const proto::RegisterServerReply& reply) {
       if (reply.was_stopped_cleanly()) {
         drop_stopped_incarnations(disk->get_record(), request_.incarnation() - 1);
       }
-      disk->start_serving(reply.was_stopped_cleanly());
+      disk->start_serving();
     }
   }
   disks_.finish_registration(request_);

@@ -4,7 +4,6 @@
 #include "metrics/io_recorder.h"
 #include "server/cluster_view.h"
 #include "server/disk/position_tag.h"
-#include "server/holder_reports.h"
 #include "server/partition_table.h"
 #include "server/repair/mismatch_tally.h"
 #include "server/repair/pacer.h"
@@ -33,7 +32,6 @@ struct ReplicaContext {
   std::function<bool()> has_offline_disk;
   /// Set when the process is about to exit.
   bool is_stopping = false;
-  HolderReports holder_reports{};
 
   [[nodiscard]] PartitionId locate_chunk(const ChunkKey& key) const {
     return view.get_map().locate_chunk(key.volume_id, key.chunk_index);
@@ -44,23 +42,6 @@ struct ReplicaContext {
   /// See PartitionTable::get_disk. The store may be gone after the next event.
   [[nodiscard]] DiskStore& get_store(PartitionId partition_id) const {
     return partitions.get_disk(partition_id).get_store();
-  }
-  /// Like PartitionTable::get_recovery, but for a volume, which its holder may have verified.
-  [[nodiscard]] RecoveryState get_volume_recovery(PartitionId partition_id,
-                                                  VolumeId volume_id) const {
-    const RecoveryState recovery = partitions.get_recovery(partition_id);
-    const bool is_verified = recovery == RecoveryState::kUnverified &&
-                             holder_reports.is_volume_verified(
-                                 partitions.get_disk(partition_id).get_record(), volume_id);
-    return is_verified ? RecoveryState::kDiskPassed : recovery;
-  }
-  /// Whether the server may have lost a write to the chunk with the last commits of its disk.
-  [[nodiscard]] bool may_lack_acknowledged_write(const ChunkKey& key) const {
-    const PartitionId partition_id = locate_chunk(key);
-    return partitions.has_copy(partition_id) &&
-           (get_store(partition_id).has_dropped_writes(key) ||
-            (partitions.get_chunk_recovery(partition_id, key) == RecoveryState::kUnverified &&
-             get_volume_recovery(partition_id, key.volume_id) == RecoveryState::kUnverified));
   }
   /// For a reply. See Disk::publish_position.
   [[nodiscard]] DiskPosition get_position(const Disk& disk) const {

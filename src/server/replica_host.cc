@@ -37,6 +37,7 @@ ReplicaHost::ReplicaHost(const Environment& environment, const RegisteredIncarna
       rpc_server_(environment.rpc),
       services_(context_, environment.rpc, rpc_server_),
       garbage_collector_(context_),
+      archive_writer_(context_, rpc_server_),
       disk_controller_(
           context_, {disks_, services_.get_scheduler(), garbage_collector_,
                      [this](Task done) { heartbeat_sender_.expedite_heartbeat(std::move(done)); }}),
@@ -54,8 +55,8 @@ ReplicaHost::ReplicaHost(const Environment& environment, const RegisteredIncarna
   rpc_server_.register_method(kEchoServer, [](const proto::Echo& echo, Responder responder) {
     responder.send_reply(echo);
   });
-  context_.view.call_at_version(
-      kCurrentVersion, lifetime_.guard([this] { rpc_server_.refuse_outdated_monitors(); }));
+  context_.view.call_when_finalized(
+      lifetime_.guard([this] { rpc_server_.refuse_outdated_monitors(); }));
   context_.view.set_observer(
       {[this] { handle_new_epoch(); },
        [this](const auto& volume_ids) { garbage_collector_.collect_volumes(volume_ids); },
@@ -163,7 +164,6 @@ void ReplicaHost::check_disk_positions(const proto::ReportDiskPositionsRequest& 
     for (const proto::DiskPosition& position : request.positions()) {
       disks_.record_client_position(caller.credential_id, position);
     }
-    context_.holder_reports.record_report(context_.view, caller, request);
   }
 }
 

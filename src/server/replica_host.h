@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/messages/probe_methods.h"
+#include "server/archive/archive_writer.h"
 #include "server/heartbeat_sender.h"
 #include "server/registrar.h"
 #include "server/service/replica_services.h"
@@ -64,6 +65,7 @@ class ReplicaHost {
   RpcServer rpc_server_;
   ReplicaServices services_;
   GarbageCollector garbage_collector_;
+  ArchiveWriter archive_writer_;
   DiskController disk_controller_;
   HeartbeatSender heartbeat_sender_;
 };

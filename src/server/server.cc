@@ -31,7 +31,7 @@ Server::Server(const RpcContext& context, ServerOptions options)
                      }
                    }),
       exit_timer_(context.loop) {
-  view_.call_at_version(kCurrentVersion, [this] { monitors_.ignore_outdated_monitors(); });
+  view_.call_when_finalized([this] { monitors_.ignore_outdated_monitors(); });
 }
 
 void Server::start_server(Callback<void> exit_callback) {

@@ -10,7 +10,7 @@ ServerLoops::ConnectionRuntime::ConnectionRuntime(PooledLoop& loop, const Cluste
       connection_loop{loop,
                       sockets,
                       {loop.get_loop(), sockets, main_context.cluster_id, authenticator.get(),
-                       main_context.version, main_context.process_id, main_context.memory_budget}} {
+                       main_context.release, main_context.process_id, main_context.memory_budget}} {
 }
 
 ServerLoops::ServerLoops(LoopPool& pool, ClusterRuntime& runtime) : pool_(pool), runtime_(runtime) {

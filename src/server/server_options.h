@@ -41,13 +41,6 @@ struct ServerOptions {
   /// Returns null if the machine cannot keep that disk's position across processes.
   std::function<std::shared_ptr<PositionFile>(std::uint64_t disk_id)> open_position_file =
       [](std::uint64_t /*disk_id*/) { return nullptr; };
-  /// If true, no copy is unverified after a restart of the machine, so a dead member stalls
-  /// nothing. Off because a drive that loses flushed writes then loses acknowledged ones; turn it
-  /// on for drives with power-loss protection. See journal/bug-data-40-damaged-last-commit.md.
-  bool trusts_flushes = false;
-  /// Formats disks as release 0.1.0 did, and never migrates them. Only the simulator sets it, to
-  /// get blocks that have a CRC32C and no content hash.
-  bool keeps_first_disk_format = false;
   /// The loops that run the accepted connections. Without any, the main loop does.
   std::vector<const ConnectionLoop*> connection_loops;
   /// Returns the loop that runs the disk's device and store, or null for the main loop.

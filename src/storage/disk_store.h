@@ -188,9 +188,6 @@ class DiskStore {
   virtual void get_partition_digests(std::vector<PartitionId> partition_ids,
                                      Callback<std::vector<Digest>> callback) = 0;
 
-  /// Completes when every mutation that was submitted before it is durable or has failed.
-  virtual void wait_for_mutations(Callback<void> callback) = 0;
-
   /// Rule R12: returns the first `max_count` chunks of a volume, from `first_key` to before
   /// `end_chunk_index`, that have a block, even a discarded one, or a lost slot. It reads only
   /// memory.

@@ -179,10 +179,6 @@ class LoggedDiskStore final : public DiskStore {
                                                            std::move(callback));
   }
 
-  void wait_for_mutations(Callback<void> callback) override {
-    get_store().get_summary_reader().wait_for_mutations(std::move(callback));
-  }
-
   void list_volume_chunks(const ChunkKey& first_key, ChunkIndex end_chunk_index,
                           std::size_t max_count,
                           Callback<std::vector<ListedChunk>> callback) override {

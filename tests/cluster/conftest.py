@@ -2,9 +2,7 @@ import contextlib
 import os
 import random
 import re
-import shlex
 import signal
-import sys
 import tempfile
 from pathlib import Path
 
@@ -22,16 +20,10 @@ def check_logs(cluster):
 
 
 @pytest.fixture(autouse=True)
-def seed_random(request):
-    """The output of a failed test has the command that repeats it with the same seed."""
+def seed_random():
+    """The output of a failed test has its seed, which KOBALT_TEST_SEED repeats."""
     seed = int(os.environ.get("KOBALT_TEST_SEED", random.SystemRandom().getrandbits(32)))
-    variables = {
-        name: value for name, value in os.environ.items() if name.endswith("BIN_DIRECTORY")
-    }
-    variables["KOBALT_TEST_SEED"] = str(seed)
-    assignments = [f"{name}={shlex.quote(value)}" for name, value in variables.items()]
-    command = shlex.join([sys.executable, "-m", "pytest", "-m", "", request.node.nodeid])
-    print("To repeat this test:", *assignments, command)
+    print(f"KOBALT_TEST_SEED={seed}")
     random.seed(seed)
 
 

@@ -13,6 +13,7 @@ import nbd
 import pytest
 from api_client import ApiClient
 from dev_cluster import MIB, wait_until
+from test_upgrade import attach_to_previous_gateway, previous, run_as  # noqa: F401
 from verified_load import NEW_BLOCK, connect_nbd, read_range, wait_for_export, write_range
 
 WORKER_COUNT = 64
@@ -516,6 +517,19 @@ def test_repeated_flatten_spares_a_later_clone(start_cluster, tmp_path, has_succ
     assert cluster.query_json("snapshot", "list", "origin")[0]["clone_count"] == 1
 
 
+def test_repeated_detach_outlasts_an_upgrade_of_the_gateway(cluster, api, previous):  # noqa: F811
+    def send_detach():
+        return send_with_key(api, "POST /v1/volumes/disk/detach", gateway="gateway-1")
+
+    with attach_to_previous_gateway(cluster, previous) as uri:
+        connect_nbd(uri).shutdown()
+    assert send_detach() == 503
+    cluster.start_processes("gateway-1")
+    write_range(wait_for_export(uri), 0, NEW_BLOCK)
+    wait_until(lambda: send_detach() != 503, "the gateway answers")
+    assert cluster.query_json("volume", "info", "disk")["holder"] is None
+
+
 def test_attach_outlasts_a_crash_of_its_gateway(cluster, api):
     duration_seconds = None
     for index in range(25):
@@ -533,3 +547,26 @@ def test_attach_outlasts_a_crash_of_its_gateway(cluster, api):
                 cluster.start_processes("gateway-1")
             assert connection.getresponse().status in (200, 503)
             duration_seconds = duration_seconds or time.monotonic() - start_time
+
+
+def test_one_repetition_gets_an_attachment_without_a_token(cluster, api, previous):  # noqa: F811
+    def send_attach(key):
+        body = {"gateway": "gateway-1"}
+        return api.send_request(
+            "POST", "/v1/volumes/disk/attach", body, {"Idempotency-Key": key}
+        ).status
+
+    def repeat_attach(key):
+        return wait_until(lambda: (status := send_attach(key)) != 503 and status, "a final status")
+
+    def try_attach_without_token():
+        return run_as(previous, cluster, "volume", "attach", "disk", check=False).stdout
+
+    cluster.create_volume("disk", MIB)
+    cluster.kill_processes("gateway-1")
+    keys = [str(index) for index in range(16)]
+    with ThreadPoolExecutor(len(keys)) as executor:
+        assert set(executor.map(send_attach, keys)) == {503}
+        cluster.start_processes("gateway-1")
+        wait_until(try_attach_without_token, "the gateway has the volume")
+        assert sorted(executor.map(repeat_attach, keys)) == [200] + [409] * (len(keys) - 1)

@@ -165,7 +165,7 @@ def test_excluded_credential_gets_no_key_and_is_locked_out_only_by_force(fleet):
 
 def test_previous_gateway_may_get_its_key_before_the_monitors(fleet, previous):  # noqa: F811
     def is_gateway_listed():
-        return "gateway" in fleet.run_admin("credential", "list").stdout
+        return "previous release" in fleet.run_admin("credential", "list").stdout
 
     fleet.load.finish_and_verify()
     fleet.run_kobalt("hypervisor", "volume", "detach", "disk")

@@ -71,14 +71,6 @@ def check_writes(cluster, contents):
     check_contents(cluster, {name: contents[name] for name in ("base@first", "base@second")})
 
 
-def load_first_release(cluster):
-    """Leaves `cluster` stopped, with the disks and the etcd state of release 0.1.0."""
-    manifest = load_fixture(cluster, FIXTURE_DIRECTORY / "0.1.0.tar.xz")
-    for entry in manifest["etcd"]:
-        call_etcd(cluster, "put", entry)
-    return manifest
-
-
 @pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.parametrize("catalog_source", ["etcd", "archive"])
 def test_cluster_of_a_release_opens_with_all_data(start_cluster, release, catalog_source):

@@ -1,12 +1,16 @@
 """Damage to the commit that a disk made last before a crash."""
 
+import tempfile
 import time
+from pathlib import Path
 
+import pytest
 from dev_cluster import (
     BLOCK_BYTES,
     CHUNK_BYTES,
     STALL_SECONDS,
     TIMEOUT_SECONDS,
+    DevCluster,
     wait_until,
 )
 from verified_load import (
@@ -23,6 +27,13 @@ DISK_BYTES = 64 << 20
 # See docs/disk-format.md.
 LOG_OFFSETS = range(32 * BLOCK_BYTES, 32 * BLOCK_BYTES + DISK_BYTES // 16, BLOCK_BYTES)
 LOG_POSITION_FIELD = slice(40, 48)
+
+
+@pytest.fixture
+def unstarted_cluster():
+    """Servers keep their log positions only in a runtime directory on tmpfs."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
+        yield DevCluster(Path(name))
 
 
 def lose_last_commit(cluster):

@@ -41,17 +41,3 @@ def test_server_gets_a_rebuild_delay_when_its_maintenance_ends(start_cluster):
     cluster.run_kobalt("server", "maintenance", "off", 1)
     cluster.wait_until_replaced("server-1")
     assert time.monotonic() - start_time > delay_seconds - 1
-
-
-def test_running_server_in_maintenance_is_named_and_counts_as_stopped(start_cluster):
-    cluster = start_cluster(servers=4, disks=1, partitions=16)
-    cluster.run_kobalt("server", "maintenance", "on", 1)
-    cluster.wait_until_healthy()
-    findings = cluster.query_json("status")["findings"]
-    assert [each["subject"] for each in findings if each["kind"] == "maintenance"] == ["server 1"]
-    assert "kobalt server maintenance off 1" in cluster.run_kobalt("status").stdout
-    cluster.run_kobalt("server", "ok-to-stop", 1)
-    assert "in maintenance" in cluster.run_refused("server", "ok-to-stop", 2)
-    cluster.run_kobalt("server", "maintenance", "off", 1)
-    cluster.run_kobalt("server", "ok-to-stop", 2)
-    assert "maintenance" not in cluster.run_kobalt("status").stdout

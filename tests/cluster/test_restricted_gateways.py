@@ -24,6 +24,8 @@ from wire_client import (
     CONTENT_DATA,
     EXTENT,
     HIGH_SEQUENCE,
+    METHOD_NEGOTIATE,
+    NEGOTIATION_OF_RELEASE_2,
     SUCCESS,
     WireClient,
     call_as_role,
@@ -72,6 +74,7 @@ class GatewayHost:
         encoded = encode_message(metadata) if isinstance(metadata, dict) else metadata
         with WireClient(address) as client:
             assert client.authenticate_caller(self.credential)
+            client.send_request(encode_request(METHOD_NEGOTIATE, NEGOTIATION_OF_RELEASE_2))
             return client.exchange_frames(encode_request(method_id, encoded, data))
 
     def build_read(self, volume_id, generation, last_layer=0):

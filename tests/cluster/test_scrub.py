@@ -10,16 +10,13 @@ import crc32c
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, wait_until
 from disk_faults import flip_bits
-from format_fixture import CLUSTER_OPTIONS as FIXTURE_OPTIONS
-from test_format_fixtures import load_first_release
+from test_upgrade import CURRENT, previous, restart_as, start_previous_cluster  # noqa: F401
 from verified_load import connect_nbd, get_errno, read_range, write_range
 
 CLUSTER_OPTIONS = {"servers": 3, "disks": 1, "disk_size": "64M", "partitions": 64}
 OFFSET_BYTES = 5 * BLOCK_BYTES
 INDEX_ENTRY = struct.Struct("<20xIHHB3x")
 DATA_ENTRY_KIND = 2
-# Adding it to a block changes no CRC32C.
-CRC32C_POLYNOMIAL = 0x105EC76F1
 
 
 def generate_metadata_block():
@@ -30,7 +27,7 @@ def generate_metadata_block():
 
 def replace_block(cluster, name, block, replacement):
     """Leaves the disk as if the write of `block` had not reached an address with `replacement`."""
-    (path,) = (path for path in cluster.get_disk_paths(name) if block in path.read_bytes())
+    (path,) = cluster.get_disk_paths(name)
     with path.open("r+b") as disk:
         os.pwrite(disk.fileno(), replacement, disk.read().index(block))
         os.fsync(disk.fileno())
@@ -58,15 +55,11 @@ def list_findings(cluster):
     return [(each["kind"], each["volume"], each["offset_bytes"]) for each in findings]
 
 
-def damage_other_replicas(cluster, name, block):
+def check_replica_has_block(cluster, handle, name, block):
     """Makes the copy of that server the only one that passes its checksum."""
     cluster.wait_until_healthy()
     for other_name in set(cluster.get_names("server")) - {name}:
         assert flip_bits(cluster.get_disk_paths(other_name), lambda _, stored: stored == block)
-
-
-def check_replica_has_block(cluster, handle, name, block):
-    damage_other_replicas(cluster, name, block)
     assert read_range(handle, OFFSET_BYTES, BLOCK_BYTES) == block
 
 
@@ -100,28 +93,26 @@ def test_power_loss_does_not_revert_a_block_to_a_version_with_the_same_checksum(
     check_replica_has_block(cluster, handle, "server-1", block)
 
 
-def test_scrub_repairs_and_keeps_the_wrong_block_of_the_first_release(start_cluster, tmp_path):
-    cluster = start_cluster(**FIXTURE_OPTIONS)
-    load_first_release(cluster)
-    cluster.start_processes()
-    cluster.check_replicas_identical()
-    cluster.run_kobalt("volume", "detach", "base")
-    contents = cluster.export_contents("base")
-    offset_bytes = (len(contents) - len(contents.lstrip(b"\0"))) // BLOCK_BYTES * BLOCK_BYTES
-    block = contents[offset_bytes:][:BLOCK_BYTES]
-    wrong_block = (int.from_bytes(block, "little") ^ CRC32C_POLYNOMIAL).to_bytes(
-        BLOCK_BYTES, "little"
-    )
+def test_scrub_repairs_and_keeps_the_wrong_block_of_the_previous_release(
+    start_previous_cluster,  # noqa: F811
+    tmp_path,
+):
+    cluster = start_previous_cluster(**CLUSTER_OPTIONS)
+    block, wrong_block = generate_metadata_block(), generate_metadata_block()
+    handle = write_volume(cluster, OFFSET_BYTES, block)
     replace_block(cluster, "server-2", block, wrong_block)
+    cluster.check_replicas_identical()
+    cluster.program = [CURRENT]
+    for name in cluster.get_names("monitor") + cluster.get_names("server"):
+        restart_as(CURRENT, cluster, name)
+    cluster.wait_until_healthy()
 
     scrub = cluster.query_json("scrub", "--wait")
     assert (scrub["mismatched_blocks"], scrub["uncompared_blocks"]) == (1, 0)
-    damage_other_replicas(cluster, "server-2", block)
-    assert cluster.export_contents("base")[offset_bytes:][:BLOCK_BYTES] == block
+    check_replica_has_block(cluster, handle, "server-2", block)
 
-    cluster.stop_processes("server-2")
-    cluster.start_processes("server-2")
-    cluster.wait_for_problem(f"volume base: .* at offset {offset_bytes} differed on server 2")
+    restart_as(CURRENT, cluster, "server-2")
+    cluster.wait_for_problem(f"volume disk: .* at offset {OFFSET_BYTES} differed on server 2")
     assert "kept 1 blocks" in cluster.run_refused("damage", "clear-quarantine", tmp_path)
     (path,) = cluster.query_json("damage", "export-quarantine", tmp_path)["paths"]
     assert Path(path).read_bytes() == wrong_block

@@ -1,11 +1,14 @@
 """The procedure of docs/upgrading.md, from the real programs of the previous release."""
 
 import contextlib
+import errno
 import functools
 import os
 import subprocess
+import time
 from pathlib import Path
 
+import nbd
 import pytest
 from dev_cluster import (
     BIN_DIRECTORY,
@@ -16,12 +19,19 @@ from dev_cluster import (
     run_command,
     wait_until,
 )
-from disk_steps import get_command_line, run_server
-from transfer_support import check_contents, write_volume
+from disk_steps import count_formats, get_command_line, run_server
+from gateway_support import accepts_commands, choose_tcp_address
+from transfer_support import check_contents, import_contents, write_volume
 from verified_load import (
+    NEW_BLOCK,
+    OLD_BLOCK,
     VerifiedLoad,
     connect_nbd,
+    get_errno,
+    is_completed,
     read_range,
+    start_write,
+    wait_for_export,
 )
 
 VOLUME_BYTES = 16 * MIB
@@ -81,7 +91,7 @@ def wait_until_finalizable(cluster):
         status = get_upgrade_status(cluster)
         return status.get("remaining_seconds") and not status["down_processes"]
 
-    wait_until(is_finalizable, "every process is up and upgraded")
+    wait_until(is_finalizable, "every monitor and server is up and upgraded")
 
 
 class Fleet:
@@ -170,17 +180,11 @@ def test_upgrade_under_load_keeps_data_uris_and_outdated_gateway(fleet, previous
     fleet.take_snapshot()
     fleet.switch_rack(CURRENT, "rack-2")
     cluster.wait_until_healthy()
-    assert get_upgrade_status(cluster)["outdated_processes"] == [
-        "server 3",
-        "gateway gateway-1",
-        "gateway gateway-2",
-    ]
+    assert get_upgrade_status(cluster)["outdated_processes"] == ["server 3"]
     assert "the previous release runs on server 3" in cluster.run_kobalt("status").stdout
     assert "server 3" in cluster.run_refused("cluster", "finalize-upgrade", "--force")
     fleet.switch_rack(CURRENT, "rack-3")
     fleet.switch_gateway(CURRENT, "gateway-1")
-    assert "gateway gateway-2" in cluster.run_refused("cluster", "finalize-upgrade")
-    fleet.switch_gateway(CURRENT, "gateway-2")
     wait_until_finalizable(cluster)
     assert 23 * 3600 < get_upgrade_status(cluster)["remaining_seconds"] <= 24 * 3600
 
@@ -229,6 +233,160 @@ def test_every_process_returns_to_previous_release_before_finalization(fleet, pr
         assert read_log(cluster, name).count("formatting disk") == len(cluster.get_disk_paths(name))
 
 
+def test_restart_repeats_no_started_write_before_finalization(start_previous_cluster):
+    cluster = start_previous_cluster(servers=3)
+    uri = cluster.create_and_attach_volume(VOLUME_BYTES)
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, "monitor-1", "gateway-1")
+    handle = connect_nbd(uri)
+    read_range(handle, 0, BLOCK_BYTES)
+    cluster.pause_processes("server-1", "server-2")
+    cookie = start_write(handle, 0, NEW_BLOCK)
+    assert not is_completed(handle, cookie, 2)
+    restart_as(CURRENT, cluster, "gateway-1")
+    cluster.resume_processes("server-1", "server-2")
+    with pytest.raises(nbd.Error):
+        is_completed(handle, cookie, 30)
+
+
+def test_addresses_of_previous_release_last_until_their_gateway_detaches(start_previous_cluster):
+    cluster = start_previous_cluster(servers=3)
+    cluster.create_volume("remote", VOLUME_BYTES)
+    tcp_options = ("--tcp", choose_tcp_address(cluster))
+    cluster.run_kobalt("snapshot", "create", "remote@0")
+    uris = [
+        cluster.create_and_attach_volume(VOLUME_BYTES, "local"),
+        cluster.attach_volume("remote", *tcp_options),
+        cluster.attach_volume("remote@0"),
+    ]
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, *cluster.get_names("monitor", "server"))
+    wait_until_finalizable(cluster)
+    group_command = ("snapshot", "create", "local@1", "remote@1")
+    for command in (["log"], ["volume", "trash", "local"], group_command):
+        assert "finalize-upgrade" in cluster.run_refused(*command)
+    assert cluster.query_json("volume", "info", "local")["used_bytes"] is None
+    cluster.run_kobalt("cluster", "finalize-upgrade")
+    assert "release 0.1.0" in cluster.run_refused("volume", "rename", "local", "renamed")
+    # The command returns once the gateway has renewed its lease, which shows its release.
+    cluster.run_kobalt("volume", "limit", "local", "--iops", "0")
+    assert "release 0.1.0" in cluster.run_refused(*group_command)
+
+    restart_as(CURRENT, cluster, "gateway-1")
+    cluster.run_kobalt("volume", "rename", "local", "renamed")
+    restart_as(CURRENT, cluster, "gateway-1")
+    for uri in [*uris, cluster.query_json("volume", "info", "renamed")["address"]]:
+        connect_nbd(uri).shutdown()
+    cluster.run_kobalt("volume", "rename", "renamed", "local")
+    for name, *options in (["local"], ["remote", *tcp_options], ["remote@0"]):
+        cluster.run_kobalt("volume", "detach", name)
+        connect_nbd(cluster.attach_volume(name, *options)).shutdown()
+    assert [get_errno(connect_nbd, uri) for uri in uris] == [errno.ENOENT] * 3
+
+
+def finalize_with_previous_gateway(cluster):
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, *cluster.get_names("monitor", "server"))
+    wait_until_finalizable(cluster)
+    cluster.run_kobalt("cluster", "finalize-upgrade")
+
+
+def test_previous_gateway_serves_no_other_volume_at_a_renamed_ones_address(
+    start_previous_cluster, previous
+):
+    cluster = start_previous_cluster(servers=3)
+    uri = cluster.create_and_attach_volume(MIB, "first")
+    cluster.create_and_attach_volume(MIB, "second")
+    finalize_with_previous_gateway(cluster)
+    restart_as(CURRENT, cluster, "gateway-1")
+    cluster.run_kobalt("volume", "rename", "first", "renamed")
+    cluster.run_kobalt("volume", "rename", "second", "first")
+    restart_as(previous, cluster, "gateway-1")
+    handle = connect_nbd(uri)
+    assert not is_completed(handle, start_write(handle, 0, NEW_BLOCK), 3)
+    restart_as(CURRENT, cluster, "gateway-1")
+    assert not any(read_range(connect_nbd(uri), 0, BLOCK_BYTES))
+    address = cluster.query_json("volume", "info", "first")["address"]
+    assert not any(read_range(connect_nbd(address), 0, BLOCK_BYTES))
+
+
+def test_address_from_after_going_back_reaches_no_other_volume(start_cluster, previous):
+    cluster = start_cluster(servers=3)
+    cluster.create_and_attach_volume(MIB, "first")
+    restart_as(previous, cluster, "gateway-1")
+    cluster.run_kobalt("volume", "rename", "first", "renamed")
+    cluster.create_volume("first", MIB)
+    cluster.program = [previous]
+    assert "at the address of volume 'renamed'" in cluster.run_refused("volume", "attach", "first")
+    cluster.program = [CURRENT]
+
+
+@pytest.mark.parametrize(
+    ("is_successor_renamed", "restart"),
+    [(True, "upgrade"), (False, "upgrade"), (True, "previous"), (True, "upgrade_with_attach")],
+)
+def test_snapshot_of_previous_gateway_is_not_resumed_under_a_reused_name(
+    start_previous_cluster, previous, is_successor_renamed, restart
+):
+    def create_snapshot(name):
+        import_contents(cluster, name, NEW_BLOCK)
+        cluster.run_kobalt("snapshot", "create", f"{name}@daily")
+        return f"{name}@daily"
+
+    cluster = start_previous_cluster(servers=3)
+    finalize_with_previous_gateway(cluster)
+    uri, unaffected_uri = (
+        cluster.attach_volume(create_snapshot(name)) for name in ("first", "other")
+    )
+    cluster.run_kobalt("volume", "rename", "first", "renamed")
+    create_snapshot("second" if is_successor_renamed else "first")
+    if is_successor_renamed:
+        cluster.run_kobalt("volume", "rename", "second", "first")
+    if restart == "upgrade_with_attach":
+        cluster.stop_processes("gateway-1")
+        cluster.pause_processes("monitor-1")
+        cluster.try_start_processes("gateway-1", "--timeout=1s")
+        wait_until(lambda: accepts_commands(cluster), "the gateway listens")
+        with cluster.start_kobalt("volume", "attach", "first@daily"):
+            # The attach and the restoration both wait for the monitor.
+            time.sleep(0.5)
+            cluster.resume_processes("monitor-1")
+        cluster.start_processes("gateway-1")
+    else:
+        restart_as(previous if restart == "previous" else CURRENT, cluster, "gateway-1")
+    assert read_range(wait_for_export(unaffected_uri), 0, BLOCK_BYTES) == NEW_BLOCK
+    assert get_errno(connect_nbd, uri) in (errno.ENOENT, errno.ECONNREFUSED)
+    run_as(previous, cluster, "volume", "export", "first@daily", cluster.directory / "image")
+    restart_as(CURRENT, cluster, "gateway-1")
+    assert (
+        read_range(connect_nbd(cluster.attach_volume("first@daily")), 0, BLOCK_BYTES) == NEW_BLOCK
+    )
+
+
+def test_attach_during_a_restart_takes_no_legacy_snapshot_address(start_previous_cluster):
+    cluster = start_previous_cluster(servers=3)
+    for name, block in (("first", OLD_BLOCK), ("second", NEW_BLOCK)):
+        import_contents(cluster, name, block)
+        cluster.run_kobalt("snapshot", "create", f"{name}@daily")
+    uri = cluster.attach_volume("first@daily")
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, *cluster.get_names("monitor", "server"))
+    restart_as(CURRENT, cluster, "gateway-1")
+    wait_until_finalizable(cluster)
+    cluster.run_kobalt("cluster", "finalize-upgrade")
+    cluster.run_kobalt("volume", "rename", "first", "renamed")
+    cluster.run_kobalt("volume", "rename", "second", "first")
+    cluster.stop_processes("gateway-1")
+    cluster.pause_processes("monitor-1")
+    cluster.try_start_processes("gateway-1", "--timeout=1s")
+    wait_until(lambda: accepts_commands(cluster), "the gateway listens")
+    with cluster.start_kobalt("volume", "attach", "first@daily"):
+        # The attach and the restoration both wait for the monitor.
+        time.sleep(0.5)
+        cluster.resume_processes("monitor-1")
+    assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == OLD_BLOCK
+
+
 def read_log(cluster, name):
     return Path(cluster.list_processes()[name]["log"]).read_text()
 
@@ -265,7 +423,7 @@ def test_outdated_processes_that_return_after_finalization_are_refused(
     cluster.stop_processes("monitor-1")
     with subprocess.Popen([previous, *start, "monitor-1"]) as starter:
         wait_until(
-            lambda: "etcd holds schema_version=3" in read_log(cluster, "monitor-1"),
+            lambda: "etcd holds schema_version=2" in read_log(cluster, "monitor-1"),
             "the outdated monitor refuses the schema",
         )
         starter.kill()
@@ -280,25 +438,64 @@ def test_chain_of_delta_files_spans_the_upgrade(start_previous_cluster, tmp_path
         cluster.create_volume(name, len(contents))
     cluster.run_kobalt("snapshot", "create", "disk@0")
 
-    def transfer_delta(number):
+    def transfer_delta(number, *import_flags):
         offset, path = number * BLOCK_BYTES, tmp_path / f"{number}.delta"
         contents[offset : offset + BLOCK_BYTES] = data = os.urandom(BLOCK_BYTES)
         write_volume(cluster, "disk", offset, data)
         cluster.run_kobalt("snapshot", "create", f"disk@{number}")
         cluster.run_kobalt("volume", "export", f"disk@{number}", path, "--since", number - 1)
-        run_as(CURRENT, cluster, "volume", "import", path, "standby")
+        run_as(CURRENT, cluster, "volume", "import", path, "standby", *import_flags)
         check_contents(cluster, f"standby@{number}", contents)
 
-    transfer_delta(1)
+    transfer_delta(1, "--unverified-base")
     cluster.program = [CURRENT]
     transfer_delta(2)
     restart_as(CURRENT, cluster, "monitor-1")
     transfer_delta(3)
-    restart_as(CURRENT, cluster, *cluster.get_names("server", "gateway"))
+    restart_as(CURRENT, cluster, *cluster.get_names("server"))
     wait_until_finalizable(cluster)
     cluster.run_kobalt("cluster", "finalize-upgrade")
     transfer_delta(4)
     transfer_delta(5)
+
+
+def test_lost_disk_of_an_upgraded_server_is_named_by_previous_monitors(start_previous_cluster):
+    cluster = start_previous_cluster(servers=4, disks=2, monitors=1)
+    cluster.create_volume("disk", VOLUME_BYTES)
+    restart_as(CURRENT, cluster, "server-1")
+    cluster.wait_until_healthy()
+    cluster.stop_processes("server-1")
+    cluster.get_disk_paths("server-1")[0].unlink()
+    start_as(CURRENT, cluster, "server-1")
+    cluster.wait_for_problem("server 1: a disk is missing or has failed.*upgrade the monitors")
+
+    restart_as(CURRENT, cluster, "monitor-1")
+    cluster.wait_until_healthy()
+
+
+def test_server_with_an_absent_disk_may_not_go_back(start_previous_cluster, previous):
+    cluster = start_previous_cluster(servers=3, disks=2, monitors=1)
+    cluster.create_volume("disk", VOLUME_BYTES)
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, "monitor-1", "server-1")
+    cluster.wait_until_healthy()
+    format_count = count_formats(cluster)
+    command_line = get_command_line(cluster, "server-1")
+    cluster.run_kobalt("server", "maintenance", "on", 1)
+    cluster.stop_processes("server-1")
+    path = cluster.get_disk_paths("server-1")[0]
+    renamed_path = path.rename(path.with_suffix(".renamed"))
+    with run_server(command_line, cluster.directory / "logs/server-1.log"):
+        cluster.wait_for_problem("server 1: .*disk .* is offline")
+        assert "absent disk" in cluster.run_refused("server", "ok-to-stop", 1)
+        renamed_path.rename(path)
+        cluster.run_kobalt("server", "maintenance", "off", 1)
+        cluster.wait_until_healthy()
+        cluster.run_kobalt("server", "ok-to-stop", 1)
+
+    start_as(previous, cluster, "server-1")
+    cluster.wait_until_healthy()
+    assert count_formats(cluster) == format_count
 
 
 def test_absent_disk_of_a_replaced_server_prevents_no_stop(start_previous_cluster):
@@ -325,4 +522,4 @@ def test_gateway_that_returned_to_the_previous_release_is_up(start_cluster, prev
     cluster = start_cluster(servers=3)
     wait_until(get_gateway_states, "the gateway has reported")
     with attach_to_previous_gateway(cluster, previous):
-        wait_until(lambda: get_gateway_states() == [("up", "0.2.0")], "it has reported")
+        wait_until(lambda: get_gateway_states() == [("up", "")], "its report has expired")

@@ -26,7 +26,7 @@ SUCCESS = 0
 METHOD_WRITE_BLOCKS = 1
 METHOD_READ_BLOCKS = 2
 METHOD_NEGOTIATE = 4
-NEGOTIATION_OF_VERSION_3 = b"\x08\x03"
+NEGOTIATION_OF_RELEASE_2 = b"\x08\x02"
 CONTENT_ZEROS = 0
 CONTENT_DATA = 1
 # A disk position, a seal, a layer id and the extent count.
@@ -85,7 +85,7 @@ class WireClient:
         self.reader.close()
         self.socket.close()
 
-    def authenticate_caller(self, credential, *, negotiates=True):
+    def authenticate_caller(self, credential):
         """Returns whether the listener's proof is valid."""
         version, keys = credential["keys"][-1]
         role = [*ROLES, "gateway"].index(credential["role"])
@@ -108,8 +108,6 @@ class WireClient:
         if self.reader.read(PROOF_BYTES) != derive_secret(key, b"listener", hello + peer_hello):
             return False
         assert self.reader.read(HANDSHAKE.size) == handshake
-        if negotiates:
-            self.send_request(encode_request(METHOD_NEGOTIATE, NEGOTIATION_OF_VERSION_3))
         return True
 
     def send_request(self, frame):
@@ -133,6 +131,7 @@ def call_as_role(cluster, address, role, frame):
     """Returns the error code of the reply."""
     with WireClient(address) as client:
         assert client.authenticate_caller(read_credential(cluster, role))
+        client.send_request(encode_request(METHOD_NEGOTIATE, NEGOTIATION_OF_RELEASE_2))
         return client.send_request(frame)
 
 

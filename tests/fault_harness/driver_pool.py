@@ -37,7 +37,9 @@ def drive_volume(
     with record_progress(record, f"every operation on {name} finishes"):
         command_line = CommandLine(command_prefix, record)
         seed = arguments.seed + index + 1
-        protocol = "vhost-user" if index % 2 == 1 else "nbd"
+        # The previous release has neither access tokens nor vhost-user-blk.
+        is_finalized = arguments.previous_bin_directory is None
+        protocol = "vhost-user" if is_finalized and index % 2 == 1 else "nbd"
         driver = VolumeDriver(
             name,
             gateways,
@@ -46,6 +48,7 @@ def drive_volume(
             seed,
             arguments.rate,
             protocol,
+            has_access_tokens=is_finalized,
         )
         ready_event.set()
         driver.run_until(stop_event)

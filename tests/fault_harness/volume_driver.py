@@ -46,13 +46,14 @@ class VolumeDriver:
         seed: int,
         rate: float,
         protocol: str,
+        has_access_tokens: bool,
     ) -> None:
         self._name = self._volume = self._history = name
         self._gateways = gateways
         self._command_line = command_line
         self._commands = VolumeCommands(command_line, gateways[0])
         self._snapshot_reader = SnapshotReader(command_line, self._commands, record)
-        self._stale_clients = StaleClients(record)
+        self._stale_clients = StaleClients(record) if has_access_tokens else None
         self._record = record
         self._rate = rate
         self._protocol = protocol
@@ -128,7 +129,8 @@ class VolumeDriver:
 
     def _detach_target(self, target: Target) -> None:
         self._commands.detach_volume(self._volume, target.gateway)
-        self._stale_clients.add_client(target)
+        if self._stale_clients:
+            self._stale_clients.add_client(target)
 
     def _read_and_detach(self) -> None:
         self._load.stop_requests()

@@ -93,9 +93,8 @@ class Session {
     const auto read_byte = [&] { return input.read_fixed<std::uint8_t>(); };
     const FrameHeader header{static_cast<FrameType>(read_byte()), read_byte(), input.read_varint()};
     const Message message{read_short_bytes(input), Buffer::allocate_zeroed(read_byte() * 100)};
-    const ClusterVersion version =
-        read_byte() % 2 == 0 ? ClusterVersion::kVersion1 : kCurrentVersion;
-    std::string frame(to_string_view(encode_frame_header(header, message, version)));
+    const Release release = read_byte() % 2 == 0 ? Release::kPrevious : Release::kCurrent;
+    std::string frame(to_string_view(encode_frame_header(header, message, release)));
     frame.append(to_string_view(message.metadata)).append(to_string_view(message.data.get_span()));
     const std::size_t split_index = read_byte() % frame.size();
     peer_stream_->send_bytes(to_byte_span(frame).first(split_index));

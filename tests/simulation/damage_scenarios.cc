@@ -39,13 +39,14 @@ void start_scrub(Simulation& simulation) {
 /// In disk format 1, only a comparison of the replicas finds these blocks.
 void alter_blocks_within_checksum(Scheduler& scheduler) {
   Parameters parameters = generate_paged_parameters(scheduler);
-  parameters.server.keeps_first_disk_format = true;
+  parameters.initial_release = Release::kPrevious;
   Simulation simulation(scheduler, parameters);
   simulation.workload.cover_volumes(OperationKind::kWrite);
   scheduler.run_for(1s);
   const auto [altered, second, third] = shuffle_replicas(simulation);
   for (ServerNode* server : {altered, second, third}) {
     server->crash_process();
+    server->install_release(Release::kCurrent);
   }
   alter_guest_data(altered->get_disks().front());
   simulation.cluster.remove_faults();

@@ -16,6 +16,10 @@ void Faults::inject_transient_device_errors() {
 }
 
 void Faults::lose_disk_writes() {
+  // The CRC32C of format version 1 cannot tell the guests' blocks apart.
+  if (parameters_.initial_release != Release::kCurrent) {
+    return;
+  }
   const auto geometry = storage::Geometry::compute_for_disk(parameters_.disk_size_bytes,
                                                             parameters_.server.store.max_log_bytes);
   DiskConditions conditions = parameters_.disk;

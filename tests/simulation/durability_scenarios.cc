@@ -120,15 +120,8 @@ void roll_back_replica(Simulation& simulation, absl::FunctionRef<void(ServerNode
   stale->start_process();
 }
 
-/// No copy is unverified, so only the rollback check keeps a disk that rolled back from voting.
-Parameters generate_trusting_parameters(Scheduler& scheduler) {
-  Parameters parameters = generate_one_partition_parameters(scheduler, kReplicaCount);
-  parameters.server.trusts_flushes = true;
-  return parameters;
-}
-
 void roll_back_behind_heartbeats(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_trusting_parameters(scheduler));
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
   roll_back_replica(simulation, [&](ServerNode& /*server*/) {
     simulation.workload.cover_volumes(OperationKind::kWrite);
     std::ranges::for_each(simulation.workload.get_clients(), &Node::crash_process);
@@ -144,7 +137,7 @@ void roll_back_behind_heartbeats(Scheduler& scheduler) {
 }
 
 void roll_back_behind_client(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_trusting_parameters(scheduler));
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
   roll_back_replica(simulation, [&](ServerNode& server) {
     set_separated_from_monitors(simulation, server, true);
     simulation.workload.cover_volumes(OperationKind::kWrite);
@@ -231,7 +224,7 @@ void fill_file_systems(Scheduler& scheduler) {
 /// Nobody can detect this rollback, so the restarted replica must merge from the others to vote.
 template <bool kIsDiskLate>
 void roll_back_undetectably(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_trusting_parameters(scheduler));
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
   simulation.workload.cover_volumes(OperationKind::kWrite);
   const auto [holder, rolled_back, stale] = shuffle_replicas(simulation);
   if (simulation.random.generate_bool(0.5)) {

@@ -36,7 +36,6 @@ GatewayNode::GatewayNode(Environment& environment, std::string host, std::string
     : Node(environment, std::move(host)) {
   identity_.set_name(std::move(gateway_name));
   identity_.set_hardware_id(std::move(hardware_id));
-  identity_.set_boot_id(std::hash<std::string>()(get_host()));
   delete_runtime_directory();
 }
 
@@ -56,11 +55,11 @@ proto::ProcessId GatewayNode::start_client_process() {
 }
 
 bool GatewayNode::is_running(const proto::ProcessId& process) const {
-  return process.pid() == 0 || pids_.contains(process.pid());
+  return pids_.contains(process.pid());
 }
 
 bool GatewayNode::predates_directory(const proto::ProcessId& process) const {
-  return process.pid() != 0 && process.start_time() < directory_creation_time_;
+  return process.start_time() < directory_creation_time_;
 }
 
 std::weak_ptr<GatewayNode::Endpoint> GatewayNode::connect_client(const std::string& address,
@@ -94,7 +93,6 @@ void GatewayNode::destroy_components() {
 
 void GatewayNode::drop_volatile_caches() {
   pids_.clear();
-  identity_.set_boot_id(identity_.boot_id() + 1);
   delete_runtime_directory();
 }
 

@@ -95,7 +95,8 @@ void create_successor(Simulation& simulation, const std::string& name,
 /// Another machine starts from a copy of a server's disks, at once or later.
 void Faults::start_copied_server() {
   ServerNode& original = choose_server();
-  if (original.find_context() == nullptr ||
+  // Release 0.1.0 does not tell machines apart.
+  if (parameters_.initial_release != Release::kCurrent || original.find_context() == nullptr ||
       simulation_.server_copies.contains(original.get_server_id())) {
     return;
   }
@@ -141,7 +142,8 @@ void Faults::start_duplicate_gateway() {
 /// Renames a volume under its guests, and creates another under the former name. It continues after
 /// the faults have ended.
 void Faults::reuse_volume_name() {
-  if (workload_.get_volumes().size() >= kMaxVolumeCount ||
+  if (parameters_.initial_release != Release::kCurrent ||
+      workload_.get_volumes().size() >= kMaxVolumeCount ||
       !std::exchange(simulation_.may_reuse_name, false)) {
     return;
   }

@@ -1,11 +1,9 @@
-// Scenarios in which a disk loses the data of its last commit, or whole commits.
+// Scenarios in which a disk has the log record of its last commit, but not the data.
 
 #include <algorithm>
 #include <set>
 
-#include "simulation/dead_server_operator.h"
 #include "simulation/disk_inspector.h"
-#include "simulation/disk_steps.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
 
@@ -14,7 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// No background work confirms a commit early, and only dropped writes cause a wait.
+/// No background work confirms a commit early.
 Parameters generate_lost_commit_parameters(Scheduler& scheduler,
                                            std::size_t server_count = kReplicaCount) {
   Parameters parameters = generate_one_partition_parameters(scheduler, server_count);
@@ -23,7 +21,6 @@ Parameters generate_lost_commit_parameters(Scheduler& scheduler,
   parameters.server.store.index_cache_bytes = 1 << 20;
   parameters.server.scrub_interval = 24h;
   parameters.server.disk_timeout = 1h;
-  parameters.server.trusts_flushes = true;
   return parameters;
 }
 
@@ -122,14 +119,19 @@ void lose_unwitnessed_commit(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
-/// Starts a server whose disk fails before any other member has merged from it.
-void start_with_offline_disk(Simulation& simulation, ServerNode* holder) {
+/// The other holder's server runs, but its disk appears late.
+void lose_unwitnessed_commit_with_offline_holder(Scheduler& scheduler) {
+  Parameters parameters = generate_lost_commit_parameters(scheduler);
+  parameters.disk_count = 1;
+  Simulation simulation(scheduler, parameters);
+  const auto [damaged, holder, stale] = write_to_every_replica(simulation);
+  stale->crash_process();
+  set_separated_from_monitors(simulation, *damaged, true);
+  lose_last_commit(simulation, *damaged);
+  restart_without(simulation, *holder, *damaged);
   // A server does not start without any disk, so this one fails once it has registered.
-  for (const ServerNode& server : simulation.cluster.get_servers()) {
-    if (&server != holder) {
-      set_separated(simulation, *holder, server, true);
-    }
-  }
+  set_separated(simulation, *holder, *damaged, true);
+  set_separated(simulation, *holder, *stale, true);
   std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
   holder->start_process();
   simulation.cluster.wait_until("the holder serves",
@@ -140,19 +142,7 @@ void start_with_offline_disk(Simulation& simulation, ServerNode* holder) {
                                 [&] { return holder->find_context()->has_offline_disk(); });
   simulation.environment.network.unblock_all_links();
   simulation.workload.remove_faults();
-  simulation.scheduler.run_for(2s);
-}
-
-/// The other holder's server runs, but its disk appears late.
-void lose_unwitnessed_commit_with_offline_holder(Scheduler& scheduler) {
-  const Parameters parameters = generate_lost_commit_parameters(scheduler);
-  Simulation simulation(scheduler, parameters);
-  const auto [damaged, holder, stale] = write_to_every_replica(simulation);
-  stale->crash_process();
-  set_separated_from_monitors(simulation, *damaged, true);
-  lose_last_commit(simulation, *damaged);
-  restart_without(simulation, *holder, *damaged);
-  start_with_offline_disk(simulation, holder);
+  scheduler.run_for(2s);
   move_attachment(simulation);
   enqueue_block_operation(simulation, OperationKind::kRead);
   require_stall(simulation, 10s);
@@ -228,138 +218,15 @@ void tear_last_commit_without_other_holder(Scheduler& scheduler) {
 
 void tear_last_commit_and_replace_other_holder(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_lost_commit_parameters(scheduler, kReplicaCount + 1));
-  ServerNode& absent = *tear_last_commit(simulation).absent;
-  absent.retire_node();
-  scheduler.run_for(simulation.environment.parameters.monitor.rebuild_delay);
-  give_up_server(simulation, absent);
-  wait_until_replaced(simulation, absent);
+  wait_until_replaced(simulation, *tear_last_commit(simulation).absent);
   simulation.workload.cover_volumes(OperationKind::kRead);
   simulation.require_convergence();
-}
-
-enum class CommitLoss : std::uint8_t { kData, kWholeCommits };
-
-Parameters generate_waiting_parameters(Scheduler& scheduler, CommitLoss loss) {
-  Parameters parameters = generate_lost_commit_parameters(scheduler, kReplicaCount + 2);
-  parameters.server.trusts_flushes = loss == CommitLoss::kData;
-  return parameters;
-}
-
-/// Returns the replicas, of which only the second has the last acknowledged write. The first has
-/// lost it without a monitor's knowledge, and the third is down.
-std::array<ServerNode*, kReplicaCount> lose_acknowledged_write(Simulation& simulation,
-                                                               CommitLoss loss) {
-  const auto [damaged, holder, stale] = write_to_every_replica(simulation);
-  stale->crash_process();
-  set_separated_from_monitors(simulation, *damaged, true);
-  if (loss == CommitLoss::kData) {
-    lose_last_commit(simulation, *damaged);
-  } else {
-    const SimulatedDisk::Image image = damaged->get_disks().front().take_snapshot();
-    enqueue_block_operation(simulation, OperationKind::kWrite);
-    const std::shared_ptr<Guest> guest = get_first_volume(simulation).current_guest.lock();
-    require_condition(simulation.scheduler.run_until([&] { return guest->is_idle(); }),
-                      "the write completes");
-    damaged->lose_power();
-    damaged->get_disks().front().restore_snapshot(image);
-  }
-  return {damaged, holder, stale};
-}
-
-/// The only holder of a write stays absent for many rebuild delays, while the others restart and
-/// any replica is drained.
-template <CommitLoss kLoss, bool kIsDiskOffline>
-void await_last_holder(Scheduler& scheduler) {
-  const Parameters parameters = generate_waiting_parameters(scheduler, kLoss);
-  Simulation simulation(scheduler, parameters);
-  const auto replicas = lose_acknowledged_write(simulation, kLoss);
-  const auto [damaged, holder, stale] = replicas;
-  restart_without(simulation, *holder, *damaged);
-  if (kIsDiskOffline) {
-    start_with_offline_disk(simulation, holder);
-  }
-  scheduler.run_for(simulation.random.generate_duration(1s, 2 * parameters.monitor.rebuild_delay));
-  damaged->crash_process();
-  damaged->start_process();
-  simulation.cluster.request_membership(
-      simulation.random.choose_element(replicas)->get_server_id(),
-      simulation.random.choose_value({proto::MEMBERSHIP_ACTIVE, proto::MEMBERSHIP_DRAINING}));
-  for (auto count = simulation.random.generate_between(1, 3); count > 0; --count) {
-    scheduler.run_for(
-        simulation.random.generate_duration({}, 2 * parameters.monitor.rebuild_delay));
-    ServerNode& server = *simulation.random.choose_value({damaged, stale});
-    simulation.random.generate_bool(0.5) ? server.lose_power() : server.stop_cleanly();
-    scheduler.run_for(500ms);
-    server.crash_process();
-    server.start_process();
-  }
-  move_attachment(simulation);
-  enqueue_block_operation(simulation, OperationKind::kRead);
-  require_stall(simulation, 10s);
-  // The holder has now run since before a restart, but not since before the loss.
-  damaged->lose_power();
-  damaged->start_process();
-  require_stall(simulation, 5 * parameters.monitor.rebuild_delay + 10s);
-  const std::string subject =
-      kIsDiskOffline
-          ? fmt::format("disk {:016x}", fetch_disk(simulation, *holder, 0).report().disk_id())
-          : fmt::format("server {}", holder->get_server_id());
-  require_condition(
-      is_awaited(simulation.cluster.get_operator().execute_request(kGetStatus), subject),
-      "the status names the awaited member");
-  holder->set_disk_conditions(parameters.disk);
-  simulation.require_convergence();
-}
-
-/// A holder that outlives a power cut of all servers needs no operator, although one stays dead.
-void verify_volume_through_its_holder(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
-  const auto replicas = write_to_every_replica(simulation);
-  for (int restart_count = 0; restart_count < 2; ++restart_count) {
-    std::ranges::for_each(replicas, &Node::lose_power);
-    replicas[0]->start_process();
-    replicas[1]->start_process();
-    simulation.workload.cover_volumes(OperationKind::kRead);
-    simulation.workload.cover_volumes(OperationKind::kWrite);
-  }
-  require_condition(simulation.workload.get_statistics().failure_count == 0, "no operation fails");
-  simulation.require_convergence();
-}
-
-void give_up_server_after_power_cut(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_low_latency_parameters(
-                                       scheduler, scheduler.get_random().choose_value({3, 5})));
-  const auto [first, dead, second] = write_to_every_replica(simulation);
-  restart_without(simulation, *dead, *first);
-  move_attachment(simulation);
-  scheduler.run_for(3 * simulation.environment.parameters.monitor.rebuild_delay + 5s);
-  require_condition(is_awaited(simulation.cluster.get_operator().execute_request(kGetStatus),
-                               fmt::format("server {}", dead->get_server_id())),
-                    "the status names the dead server");
-  give_up_server(simulation, *dead);
-  const Duration start_time = scheduler.get_time();
-  simulation.workload.cover_volumes(OperationKind::kRead);
-  simulation.workload.cover_volumes(OperationKind::kWrite);
-  require_condition(scheduler.get_time() - start_time < 60s, "every volume serves within 60 s");
 }
 
 }  // namespace
 
-void run_long_wait(Scheduler& scheduler) {
-  scheduler.get_random().choose_value<void (*)(Scheduler&)>(
-      {await_last_holder<CommitLoss::kData, false>, await_last_holder<CommitLoss::kData, true>,
-       await_last_holder<CommitLoss::kWholeCommits, false>,
-       await_last_holder<CommitLoss::kWholeCommits, true>})(scheduler);
-}
-
 std::vector<Scenario> list_lost_commit_scenarios() {
   return {
-      {"await_server_with_dropped_write", await_last_holder<CommitLoss::kData, false>},
-      {"await_disk_with_dropped_write", await_last_holder<CommitLoss::kData, true>},
-      {"await_server_with_lost_commit", await_last_holder<CommitLoss::kWholeCommits, false>},
-      {"await_disk_with_lost_commit", await_last_holder<CommitLoss::kWholeCommits, true>},
-      {"verify_volume_through_its_holder", verify_volume_through_its_holder},
-      {"give_up_server_after_power_cut", give_up_server_after_power_cut},
       {"lose_last_commit_of_replicated_write", lose_last_commit_of_replicated_write},
       {"lose_last_commit_behind_heartbeats", lose_last_commit_behind_heartbeats},
       {"tear_last_commit_and_replace_other_holder", tear_last_commit_and_replace_other_holder},

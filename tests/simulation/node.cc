@@ -16,7 +16,7 @@ Node::Node(Environment& environment, std::string host)
       host_(std::move(host)),
       release_(environment.parameters.initial_release) {}
 
-void Node::install_release(ClusterVersion release) {
+void Node::install_release(Release release) {
   KOBALT_CHECK(!is_running());
   spdlog::info("{} gets release {}", host_, static_cast<int>(release));
   release_ = release;
@@ -41,7 +41,7 @@ void Node::start_process() {
                environment_.scheduler.get_random().generate_bool(entry->second);
       });
   RpcContext context{process_->loop, *tap_, kClusterId, environment_.authenticator.get(), release_};
-  if (host_.starts_with("server")) {
+  if (host_.starts_with("server") && release_ == Release::kCurrent) {
     context.memory_budget =
         std::make_shared<MemoryBudget>(environment_.parameters.request_memory_bytes);
   }

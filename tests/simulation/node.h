@@ -47,9 +47,9 @@ class Node {
   [[nodiscard]] bool is_retired() const { return is_retired_; }
 
   /// Returns the release of the running process, and of the next one.
-  [[nodiscard]] ClusterVersion get_release() const { return release_; }
+  [[nodiscard]] Release get_release() const { return release_; }
   /// Requires that no process runs.
-  void install_release(ClusterVersion release);
+  void install_release(Release release);
 
   // Each of these has no effect where it does not apply, so that faults can overlap freely.
 
@@ -83,7 +83,7 @@ class Node {
  private:
   Environment& environment_;
   std::string host_;
-  ClusterVersion release_;
+  Release release_;
   bool is_retired_ = false;
   Duration disruption_time_{};
   absl::flat_hash_map<MethodId, double> loss_probabilities_;

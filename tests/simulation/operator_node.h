@@ -15,7 +15,7 @@ namespace kobalt {
 class OperatorNode final : public Node {
  public:
   explicit OperatorNode(Environment& environment) : Node(environment, "operator") {
-    install_release(kCurrentVersion);
+    install_release(Release::kCurrent);
   }
   ~OperatorNode() override { crash_process(); }
 

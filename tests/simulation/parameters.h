@@ -5,8 +5,8 @@
 #include "base/random.h"
 #include "client/client.h"
 #include "monitor/state/monitor_options.h"
+#include "protocol/release.h"
 #include "protocol/rpc/memory_budget.h"
-#include "protocol/versions.h"
 #include "server/server_options.h"
 #include "sim/network_topology.h"
 #include "sim/simulated_disk.h"
@@ -35,7 +35,7 @@ struct WorkloadParameters {
 struct Parameters {
   /// With kPrevious, the cluster starts unfinalized, and every process but the operator is
   /// outdated.
-  ClusterVersion initial_release = kCurrentVersion;
+  Release initial_release = Release::kCurrent;
   std::size_t monitor_count = 0;
   std::size_t server_count = 0;
   /// 0 for no racks.

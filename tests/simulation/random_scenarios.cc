@@ -29,7 +29,7 @@ void run_recoverable_faults(Scheduler& scheduler) {
   Random& random = scheduler.get_random();
   Parameters parameters = choose_initial_release(random, generate_parameters(random));
   // A copy of `random` decides, so that the other draws do not depend on it.
-  const bool has_gateways = parameters.initial_release == kCurrentVersion &&
+  const bool has_gateways = parameters.initial_release == Release::kCurrent &&
                             Random(random).generate_bool(kGatewayProbability);
   if (has_gateways) {
     // The monitors take a gateway for down if a shortened lease ends between two of its polls.
@@ -151,8 +151,6 @@ void run_any_faults(Scheduler& scheduler) {
     run_faults_with_snapshots(scheduler);
   } else if (fraction < 0.27) {
     run_etcd_losses(scheduler);
-  } else if (fraction >= 0.97) {
-    run_long_wait(scheduler);
   } else {
     run_recoverable_faults(scheduler);
   }

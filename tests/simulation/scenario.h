@@ -39,7 +39,4 @@ std::vector<Scenario> list_snapshot_group_scenarios();
 std::vector<Scenario> list_storage_scenarios();
 std::vector<Scenario> list_upgrade_scenarios();
 
-/// A random schedule in which the only holder of a write is absent beyond the rebuild delay.
-void run_long_wait(Scheduler& scheduler);
-
 }  // namespace kobalt

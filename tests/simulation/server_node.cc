@@ -5,7 +5,6 @@
 
 #include <utility>
 
-#include "server/disk/position_file.h"
 #include "simulation/violation.h"
 
 namespace kobalt {
@@ -73,9 +72,6 @@ void ServerNode::start_components(const RpcContext& context) {
     }
     return disks_[index].open_device(get_loop());
   };
-  options.open_position_file = [this](std::uint64_t disk_id) {
-    return position_files_.try_emplace(disk_id, std::make_shared<PositionFile>()).first->second;
-  };
   // The other servers run as with --threads 1.
   if (server_id_ % 3 != 0) {
     options.get_disk_loop = [this](const std::string& path) {
@@ -94,18 +90,17 @@ void ServerNode::destroy_components() {
 }
 
 void ServerNode::drop_volatile_caches() {
-  position_files_.clear();
   for (SimulatedDisk& disk : disks_) {
     disk.lose_power();
   }
 }
 
 void ServerNode::handle_exit(const Result<void>& result) {
-  if (!result && get_release() == kMinPeerVersion &&
+  if (!result && get_release() == Release::kPrevious &&
       absl::StrContains(result.error().message, "install the current release")) {
     exit_event_id_ = get_environment().scheduler.schedule_event({}, [this] {
       crash_process();
-      install_release(kCurrentVersion);
+      install_release(Release::kCurrent);
       start_process();
     });
     return;

@@ -58,8 +58,6 @@ class ServerNode final : public Node {
   std::bitset<kMaxDiskCount> missing_disks_;
   const SimulatedDisk* retired_disk_ = nullptr;
   std::size_t rename_count_ = 0;
-  /// By disk id. They last until the power is cut.
-  std::map<std::uint64_t, std::shared_ptr<PositionFile>> position_files_;
   /// By disk path.
   std::map<std::string, SimulatedRemoteLoop> disk_loops_;
   std::unique_ptr<Server> server_;

@@ -7,7 +7,6 @@
 
 #include "protocol/messages/disk_methods.h"
 #include "protocol/messages/monitor_methods.h"
-#include "simulation/dead_server_operator.h"
 #include "simulation/hypervisor_fleet.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/replica_comparison.h"
@@ -113,7 +112,6 @@ void Simulation::remove_faults() {
 }
 
 void Simulation::require_convergence() {
-  const DeadServerOperator dead_server_operator(*this);
   remove_faults();
   workload.wait_until_idle();
   const bool is_corruption_possible = workload.get_statistics().is_corruption_possible;

@@ -261,7 +261,9 @@ bool StallChecker::are_connected(const Node& first, const Node& second) const {
   const Duration disruption_time =
       std::max({first.get_disruption_time(), second.get_disruption_time(),
                 environment_.network.get_disruption_time(first.get_host(), second.get_host())});
-  return environment_.scheduler.get_time() - disruption_time >= kReconnectionTime;
+  // Release 0.1.0 does not keep the rule.
+  return first.get_release() == Release::kCurrent && second.get_release() == Release::kCurrent &&
+         environment_.scheduler.get_time() - disruption_time >= kReconnectionTime;
 }
 
 const ClusterMap* StallChecker::find_newest_map() {

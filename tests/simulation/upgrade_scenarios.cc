@@ -16,7 +16,7 @@ constexpr Duration kFinalizationDelay = 20s;
 
 Parameters generate_upgrade_parameters(Scheduler& scheduler) {
   Parameters parameters = generate_low_latency_parameters(scheduler, 4);
-  parameters.initial_release = kMinPeerVersion;
+  parameters.initial_release = Release::kPrevious;
   parameters.monitor_count = 2;
   parameters.monitor.rebuild_delay = 1h;
   parameters.monitor.finalization_delay = kFinalizationDelay;
@@ -28,7 +28,7 @@ void upgrade_others(Simulation& simulation, const Node& exception) {
   simulation.workload.cover_volumes(OperationKind::kWrite);
   const auto upgrade_nodes = [&](auto& nodes) {
     for (Node& node : nodes) {
-      switch_release(node, &node == &exception ? kMinPeerVersion : kCurrentVersion);
+      switch_release(node, &node == &exception ? Release::kPrevious : Release::kCurrent);
     }
   };
   upgrade_nodes(simulation.cluster.get_monitors());
@@ -59,7 +59,7 @@ void run_automatic_finalization(Scheduler& scheduler) {
   scheduler.run_for(kFinalizationDelay + 5s);
   require_condition(!try_finalization(simulation, true), "an outdated process prevents finalizing");
 
-  switch_release(last, kCurrentVersion);
+  switch_release(last, Release::kCurrent);
   // The leader's clock may be 10% fast.
   scheduler.run_for(kFinalizationDelay * 85 / 100);
   require_condition(!is_schema_raised(cluster.get_etcd()), "the delay starts at the last upgrade");
@@ -84,7 +84,7 @@ void run_outdated_server_returns(Scheduler& scheduler) {
   server.set_paused(false);
   server.start_process();
   scheduler.run_for(10s);
-  require_condition(server.get_release() == kCurrentVersion, "the outdated server exits");
+  require_condition(server.get_release() == Release::kCurrent, "the outdated server exits");
   simulation.require_convergence();
 }
 

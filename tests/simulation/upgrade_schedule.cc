@@ -11,13 +11,13 @@ using namespace std::chrono_literals;
 
 Parameters choose_initial_release(Random& random, Parameters parameters) {
   if (random.generate_bool(0.2)) {
-    parameters.initial_release = kMinPeerVersion;
+    parameters.initial_release = Release::kPrevious;
     parameters.monitor.finalization_delay = random.choose_value<Duration>({500ms, 24h});
   }
   return parameters;
 }
 
-void switch_release(Node& node, ClusterVersion release) {
+void switch_release(Node& node, Release release) {
   if (node.get_release() == release) {
     return;
   }
@@ -31,7 +31,7 @@ void switch_release(Node& node, ClusterVersion release) {
 
 UpgradeSchedule::UpgradeSchedule(Simulation& simulation)
     : simulation_(simulation), random_(simulation.random) {
-  if (simulation.environment.parameters.initial_release == kMinPeerVersion) {
+  if (simulation.environment.parameters.initial_release == Release::kPrevious) {
     max_interval_ = random_.choose_value<Duration>({50ms, 200ms, 600ms});
     schedule_step();
   }
@@ -48,8 +48,8 @@ void UpgradeSchedule::schedule_step() {
 void UpgradeSchedule::run_step() {
   Cluster& cluster = simulation_.cluster;
   const bool is_finalized = is_schema_raised(cluster.get_etcd());
-  const ClusterVersion release =
-      is_finalized || random_.generate_bool(0.9) ? kCurrentVersion : kMinPeerVersion;
+  const Release release =
+      is_finalized || random_.generate_bool(0.9) ? Release::kCurrent : Release::kPrevious;
   const double fraction = random_.generate_fraction();
   if (fraction < 0.3) {
     switch_monitor(release);
@@ -68,12 +68,12 @@ void UpgradeSchedule::run_step() {
   }
 }
 
-void UpgradeSchedule::switch_monitor(ClusterVersion release) {
+void UpgradeSchedule::switch_monitor(Release release) {
   auto& monitors = simulation_.cluster.get_monitors();
   // A finalizing transaction may still be on its way, after which only an upgraded monitor can
   // lead.
-  if (release == kCurrentVersion ||
-      std::ranges::count(monitors, kCurrentVersion, &Node::get_release) > 1) {
+  if (release == Release::kCurrent ||
+      std::ranges::count(monitors, Release::kCurrent, &Node::get_release) > 1) {
     switch_release(random_.choose_element(monitors), release);
   }
 }

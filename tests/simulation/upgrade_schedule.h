@@ -10,7 +10,7 @@ namespace kobalt {
 Parameters choose_initial_release(Random& random, Parameters parameters);
 
 /// Gives `node` another release, and restarts its process if that was running.
-void switch_release(Node& node, ClusterVersion release);
+void switch_release(Node& node, Release release);
 
 /// While it exists, it upgrades the processes of a cluster that started on the previous release in
 /// a random order, takes some back, and tries to finalize the upgrade. Clients may stay outdated.
@@ -22,7 +22,7 @@ class UpgradeSchedule {
  private:
   void schedule_step();
   void run_step();
-  void switch_monitor(ClusterVersion release);
+  void switch_monitor(Release release);
 
   Simulation& simulation_;
   Random& random_;

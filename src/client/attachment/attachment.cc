@@ -25,17 +25,11 @@ Attachment::Attachment(AttachmentContext& context, const proto::VolumeInfo& volu
   apply_settings(volume);
   if (!state_.is_read_only()) {
     context_.leases.add_holder({state_.volume_id, state_.generation}, *this);
-    context_.servers.get_cluster().get_ledger()->add_attachment(state_.volume_id,
-                                                                state_.generation);
   }
   sweep_.start_sweep();
 }
 
-Attachment::~Attachment() {
-  stop_renewals();
-  context_.servers.get_cluster().get_ledger()->remove_attachment(state_.volume_id,
-                                                                 state_.generation);
-}
+Attachment::~Attachment() { stop_renewals(); }
 
 void Attachment::stop_renewals() {
   context_.leases.remove_holder({state_.volume_id, state_.generation});

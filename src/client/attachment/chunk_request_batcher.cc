@@ -53,7 +53,7 @@ void ChunkRequestBatcher::add_request(const ReplicaSet& replica_set, ChunkIndex 
 void ChunkRequestBatcher::send_batch(const BatchKey& key, std::vector<Request> batch) {
   if (key.seal_sequence == 0) {
     send_digest_requests(key, std::move(batch));
-  } else if (batch.size() > 1) {
+  } else if (batch.size() > 1 && servers_.get_server(key.server_id).is_current_release()) {
     send_seals(key, std::move(batch));
   } else {
     for (Request& seal : batch) {

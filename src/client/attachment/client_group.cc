@@ -5,15 +5,8 @@
 
 namespace kobalt {
 
-PositionLedger::List ClientGroup::list_ledgers() {
-  const std::shared_lock lock(mutex_);
-  return ledgers_;
-}
-
-std::size_t ClientGroup::add_member(Thread thread, ShardHost& host,
-                                    std::shared_ptr<const PositionLedger> ledger) {
+std::size_t ClientGroup::add_member(Thread thread, ShardHost& host) {
   const std::scoped_lock lock(mutex_);
-  ledgers_.push_back(std::move(ledger));
   members_.push_back({std::move(thread), &host});
   return members_.size() - 1;
 }

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "client/attachment/spread_policy.h"
-#include "client/cluster/position_ledger.h"
 #include "io/event_loop.h"
 
 namespace kobalt {
@@ -30,16 +29,13 @@ class ClientGroup {
   explicit ClientGroup(SpreadMode mode) : mode_(mode) {}
 
   /// Returns the member's index.
-  std::size_t add_member(Thread thread, ShardHost& host,
-                         std::shared_ptr<const PositionLedger> ledger);
+  std::size_t add_member(Thread thread, ShardHost& host);
   void remove_member(std::size_t member_index);
 
   /// Runs `task` on the member's thread, unless the member leaves first.
   void post_task(std::size_t member_index, absl::AnyInvocable<void(ShardHost&)> task);
   /// By member index. A member that has left has no value.
   [[nodiscard]] std::vector<std::optional<Duration>> read_busy_times();
-  /// Includes those of the members that have left.
-  [[nodiscard]] PositionLedger::List list_ledgers();
   [[nodiscard]] SpreadMode get_mode() const { return mode_; }
 
  private:
@@ -52,7 +48,6 @@ class ClientGroup {
   const SpreadMode mode_;
   std::shared_mutex mutex_;
   std::vector<Member> members_;
-  PositionLedger::List ledgers_;
 };
 
 }  // namespace kobalt

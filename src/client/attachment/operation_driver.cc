@@ -183,10 +183,10 @@ void OperationDriver::send_writes(Write& write, const WriteActions& actions) {
                                    write.machine.get_header_range()),
       .fragment = write.machine.get_fragment()};
   const MemberMask forwarded = actions.relay | actions.relay_peers;
-  const auto is_unconnected = [this](ServerId server_id) {
-    return !servers_.get_server(server_id).is_negotiated();
+  const auto is_outdated = [this](ServerId server_id) {
+    return !servers_.get_server(server_id).is_current_release();
   };
-  if (forwarded.none() || (forwarded & replica_set.select_members(is_unconnected)).any()) {
+  if (forwarded.none() || (forwarded & replica_set.select_members(is_outdated)).any()) {
     send_block_requests(write, actions.send, kWriteBlocks, call);
     return;
   }

@@ -7,10 +7,7 @@ ShardHost::ShardHost(ClientGroup& group, ClientGroup::Thread thread, OperationDr
     : group_(group),
       pools_(pools),
       servers_(servers),
-      member_index_(
-          group.add_member(std::move(thread), *this, servers.get_cluster().get_ledger())) {
-  servers.get_cluster().set_group_ledger_source([&group] { return group.list_ledgers(); });
-}
+      member_index_(group.add_member(std::move(thread), *this)) {}
 
 ShardHost::RouterId ShardHost::add_router(ResultHandler handler) {
   result_handlers_.emplace(++last_router_id_, std::move(handler));

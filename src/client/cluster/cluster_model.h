@@ -1,12 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <vector>
 
 #include "client/cluster/forwarding_policy.h"
-#include "client/cluster/position_ledger.h"
 #include "client/cluster/server_health.h"
 #include "client/quorum/replica_set.h"
 #include "placement/map_history.h"
@@ -43,15 +41,6 @@ class ClusterModel {
   }
 
   [[nodiscard]] ForwardingPolicy& get_forwarding_policy() { return forwarding_policy_; }
-
-  [[nodiscard]] const std::shared_ptr<PositionLedger>& get_ledger() const { return ledger_; }
-  /// Returns the ledgers of all Clients that may write this one's volumes, including its own.
-  [[nodiscard]] PositionLedger::List list_group_ledgers() const {
-    return group_ledger_source_ ? group_ledger_source_() : PositionLedger::List{ledger_};
-  }
-  void set_group_ledger_source(std::function<PositionLedger::List()> source) {
-    group_ledger_source_ = std::move(source);
-  }
 
   /// Returns how often the data of a large transfer passes this client's link.
   [[nodiscard]] std::uint32_t get_copy_count(Direction direction, TimePoint now) const {
@@ -95,8 +84,6 @@ class ClusterModel {
   std::vector<std::unique_ptr<ServerHealth>> servers_;
   PerDirection<CongestionWindow> link_windows_;
   ForwardingPolicy forwarding_policy_;
-  std::shared_ptr<PositionLedger> ledger_ = std::make_shared<PositionLedger>();
-  std::function<PositionLedger::List()> group_ledger_source_;
   /// The moving average of the latency that one unit of pending work adds. It is common to all
   /// servers, because that of a server that reads avoid would never be updated.
   Duration work_latency_{};

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/mutation.h"
+#include "protocol/messages/position_codec.h"
 #include "protocol/messages/server_methods.h"
 
 namespace kobalt {
@@ -147,7 +148,7 @@ void ServerConnection::handle_block_reply(PendingRequest& request, Result<Messag
     cluster_.record_success(health_, request.record, server_time, now);
     health_.get_clock().record_reading(reply->position.incarnation, reply->server_clock, now);
     if (request.record.direction == Direction::kWrite) {
-      record_position(reply->position);
+      positions_.record_position(reply->position);
     }
   } else {
     handle_block_failure(request, reply.error(), now);
@@ -189,11 +190,13 @@ void ServerConnection::notify_map_listener(std::optional<ErrorCode> error_code,
 
 void ServerConnection::report_positions() {
   is_report_due_ = false;
-  const proto::ReportDiskPositionsRequest request =
-      PositionLedger::build_report(cluster_.list_group_ledgers(), server_id_);
-  if ((request.positions().empty() && request.held_volumes().empty()) ||
-      is_mutated("r10_skip_position_report")) {
+  if (positions_.get_positions().empty() || is_mutated("r10_skip_position_report")) {
     return;
+  }
+  proto::ReportDiskPositionsRequest request;
+  request.set_server_id(server_id_);
+  for (const DiskPosition& position : positions_.get_positions()) {
+    *request.add_positions() = encode_disk_position(position);
   }
   call_method(kReportDiskPositions, request,
               [this](const Result<proto::Empty>& reply) { is_report_due_ |= !reply; });

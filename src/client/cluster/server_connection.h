@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "client/cluster/cluster_model.h"
+#include "client/cluster/disk_positions.h"
 #include "client/common/fair_window.h"
 #include "client/common/object_pool.h"
 #include "io/timer.h"
@@ -56,9 +57,9 @@ class ServerConnection {
 
   [[nodiscard]] ServerId get_server_id() const { return server_id_; }
   [[nodiscard]] ServerHealth& get_health() { return health_; }
-  /// Returns whether the server has answered on the present connection.
-  [[nodiscard]] bool is_negotiated() const {
-    return endpoints_.front().channel.get_peer_version().has_value();
+  /// Returns whether the server is known to have the methods that this release added.
+  [[nodiscard]] bool is_current_release() const {
+    return endpoints_.front().channel.get_peer_release() == Release::kCurrent;
   }
 
   /// Requests in flight to the previous address run to completion.
@@ -95,9 +96,7 @@ class ServerConnection {
   /// Finds out whether the server is responsive, unless ServerHealth::start_probe declines.
   void probe_server();
 
-  void record_position(const DiskPosition& position) {
-    cluster_.get_ledger()->record_position(server_id_, position);
-  }
+  void record_position(const DiskPosition& position) { positions_.record_position(position); }
 
   /// Tells the server, until it confirms, that it may have missed a write in the partition.
   void hint_repair(PartitionId partition_id);
@@ -156,6 +155,7 @@ class ServerConnection {
   ServerId server_id_;
   ServerHealth& health_;
   Duration reply_timeout_;
+  DiskPositions positions_;
   /// The last report failed, so the next request repeats it first.
   bool is_report_due_ = false;
 

@@ -71,17 +71,14 @@ VolumeMeter::VolumeMeter(ClientMeter& client, const proto::VolumeInfo& volume)
 VolumeMeter::~VolumeMeter() { client_.volumes_.erase(position_); }
 
 void VolumeMeter::record_operation(Direction direction, std::uint64_t size_bytes,
-                                   TimePoint submit_time, TimePoint start_time,
-                                   bool has_succeeded) {
+                                   TimePoint start_time, bool has_succeeded) {
   if (!has_succeeded) {
     ++interval_.error_count;
     ++client_.error_count_;
     return;
   }
   const Duration latency = loop_.get_time() - start_time;
-  const Duration limit_delay = start_time - submit_time;
-  interval_.latency_sum += limit_delay + latency;
-  interval_.limit_delay_sum += limit_delay;
+  interval_.latency_sum += latency;
   if (direction == Direction::kRead) {
     ++interval_.read_count;
     interval_.read_bytes += size_bytes;
@@ -130,7 +127,6 @@ void VolumeMeter::take_samples(proto::ClientSamples& samples) {
   volume.set_read_bytes(counters.read_bytes);
   volume.set_written_bytes(counters.written_bytes);
   volume.set_latency_sum_nanoseconds(counters.latency_sum.count());
-  volume.set_limit_delay_sum_nanoseconds(counters.limit_delay_sum.count());
 }
 
 }  // namespace kobalt

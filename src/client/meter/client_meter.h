@@ -61,9 +61,8 @@ class VolumeMeter {
     --pending_intervals_[index - first_interval_index_].request_count;
   }
 
-  /// The rate limit delayed the operation from `submit_time` to `start_time`.
-  void record_operation(Direction direction, std::uint64_t size_bytes, TimePoint submit_time,
-                        TimePoint start_time, bool has_succeeded);
+  void record_operation(Direction direction, std::uint64_t size_bytes, TimePoint start_time,
+                        bool has_succeeded);
 
  private:
   friend class ClientMeter;

@@ -13,7 +13,6 @@ void VolumeCounters::merge_from(const VolumeCounters& other) {
   written_bytes += other.written_bytes;
   error_count += other.error_count;
   latency_sum += other.latency_sum;
-  limit_delay_sum += other.limit_delay_sum;
 }
 
 void ClientStatistics::merge_from(const ClientStatistics& other) {
@@ -48,11 +47,6 @@ std::string ClientStatistics::format_metrics() const {
                       "The sum of the latencies of the completed operations.");
   for (const auto& [name, counters] : volumes) {
     writer.add_sample({{"volume", name}}, convert_to_seconds(counters.latency_sum));
-  }
-  writer.begin_family("kobalt_volume_limit_delay_seconds_total", MetricType::kCounter,
-                      "The part of those latencies that the volume's rate limit caused.");
-  for (const auto& [name, counters] : volumes) {
-    writer.add_sample({{"volume", name}}, convert_to_seconds(counters.limit_delay_sum));
   }
   writer.begin_family("kobalt_volume_errors_total", MetricType::kCounter,
                       "Failed reads and writes.");

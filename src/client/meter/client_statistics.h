@@ -19,8 +19,6 @@ struct VolumeCounters {
   std::uint64_t written_bytes = 0;
   std::uint64_t error_count = 0;
   Duration latency_sum{};
-  /// The part of `latency_sum` that the volume's rate limit caused.
-  Duration limit_delay_sum{};
 };
 
 /// A copy of the totals of one or more Clients. It may be passed to another thread.

@@ -32,7 +32,7 @@ void AdmissionQueue::admit_waiting_work() {
   while (!waiting_.empty() && get_admission_time(now) <= now) {
     WaitingWork waiting = std::move(waiting_.front());
     waiting_.pop_front();
-    waiting.start(admit_work(waiting.work, waiting.submit_time, now));
+    waiting.start(admit_work(waiting.work, exclude_limit_delay(waiting.submit_time), now));
   }
   schedule_admission();
 }

@@ -23,7 +23,6 @@ class AdmissionQueue {
 
   struct Ticket {
     Work work;
-    TimePoint submit_time;
     /// The submission, or the end of the delay by the rate limit.
     TimePoint start_time;
     DepthLimit::IntervalIndex interval = 0;
@@ -84,11 +83,10 @@ class AdmissionQueue {
   [[nodiscard]] TimePoint get_admission_time(TimePoint now) {
     return std::max(rate_limit_.get_admission_time(), depth_limit_.get_admission_time(now));
   }
-  Ticket admit_work(Work work, TimePoint submit_time, TimePoint now) {
+  Ticket admit_work(Work work, TimePoint start_time, TimePoint now) {
     ++running_count_;
     rate_limit_.charge_operation(work.size_bytes, now);
-    return {work, submit_time, submit_time == now ? now : exclude_limit_delay(submit_time),
-            depth_limit_.add_depth(work.depth)};
+    return {work, start_time, depth_limit_.add_depth(work.depth)};
   }
   void schedule_admission();
   void admit_waiting_work();

@@ -138,8 +138,8 @@ auto AttachedVolume::make_transfer_completion(Direction direction, AdmissionQueu
   return [this, direction, interval_index = meter_.begin_request(), ticket,
           callback = std::move(callback)](Result<T> result) mutable {
     meter_.end_request(interval_index);
-    meter_.record_operation(direction, ticket.work.size_bytes, ticket.submit_time,
-                            ticket.start_time, result.has_value());
+    meter_.record_operation(direction, ticket.work.size_bytes, ticket.start_time,
+                            result.has_value());
     admission_.finish_work(ticket);
     complete_operation(direction == Direction::kWrite ? Access::kWrite : Access::kRead, callback,
                        std::move(result));
@@ -191,7 +191,7 @@ void AttachedVolume::discard_observed_range(ByteRange range, const DiscardObserv
                               interval_index = meter_.begin_request(),
                               callback = std::move(callback)](Result<void> result) mutable {
                                meter_.end_request(interval_index);
-                               meter_.record_operation(Direction::kWrite, 0, start_time,
+                               meter_.record_operation(Direction::kWrite, 0,
                                                        admission_.exclude_limit_delay(start_time),
                                                        result.has_value());
                                complete_operation(Access::kWrite, callback, std::move(result));

@@ -51,7 +51,6 @@ async function createVolumeView(name, { findings }) {
       Reads: rates ? `${formatCount(rates.read_iops)}/s, ${formatBytes(rates.read_bytes_per_second)}/s` : "idle",
       Writes: rates ? `${formatCount(rates.write_iops)}/s, ${formatBytes(rates.written_bytes_per_second)}/s` : "idle",
       "Mean latency": formatLatency(volume.activity?.mean_latency_nanoseconds),
-      "Of that, in its rate limit": formatLatency(volume.activity?.mean_limit_delay_nanoseconds),
     }),
   ];
 }

@@ -219,9 +219,9 @@ void ExportTable::open_snapshot_export(Attach attach) {
           attach.callback(forward_error(status));
           return;
         }
-        Result<proto::LocalExport> state = build_snapshot_export(
-            context_.cluster_id, status && get_cluster_version(*status) >= kMinPeerVersion,
-            attach.target, attach.settings, attach.resumed);
+        Result<proto::LocalExport> state =
+            build_snapshot_export(context_.cluster_id, status && status->is_finalized(),
+                                  attach.target, attach.settings, attach.resumed);
         if (state) {
           state->set_attach_sequence(attach.resumed ? attach.resumed->attach_sequence()
                                                     : attach.request.known_sequence());

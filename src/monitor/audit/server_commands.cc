@@ -15,8 +15,7 @@ std::string format_action(std::string_view noun, bool is_drain, bool is_removal)
 void log_command(ChangeDraft& draft, const proto::SetMembershipRequest& request) {
   draft.log_action({format_action("server", request.membership() == proto::MEMBERSHIP_DRAINING,
                                   request.membership() == proto::MEMBERSHIP_REMOVING),
-                    fmt::format("server {}", request.server_id()),
-                    request.is_data_loss_confirmed() ? "data loss confirmed" : ""});
+                    fmt::format("server {}", request.server_id())});
 }
 
 void log_command(ChangeDraft& draft, const proto::SetMaintenanceRequest& request) {
@@ -29,8 +28,7 @@ void log_command(ChangeDraft& draft, const proto::SetMaintenanceRequest& request
 void log_command(ChangeDraft& draft, const proto::SetDiskGoalRequest& request) {
   draft.log_action({format_action("disk", request.goal() == proto::DISK_GOAL_DRAIN,
                                   request.goal() == proto::DISK_GOAL_REMOVE),
-                    fmt::format("disk {:016x}", request.disk_id()),
-                    request.is_data_loss_confirmed() ? "data loss confirmed" : ""});
+                    fmt::format("disk {:016x}", request.disk_id())});
 }
 
 }  // namespace kobalt

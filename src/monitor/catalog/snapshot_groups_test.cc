@@ -32,6 +32,19 @@ TEST_F(SnapshotGroupsTest, RefusalChangesNoVolume) {
   EXPECT_EQ(state.get_sequence(), sequence);
 }
 
+TEST_F(SnapshotGroupsTest, HolderOfThePreviousReleaseIsRefused) {
+  ASSERT_TRUE(commit_creation("other"));
+  const proto::VolumeInfo volume = commit_attach("other").value().volume();
+  proto::RenewLeasesRequest renewal;
+  renewal.add_attachments()->set_volume_id(volume.volume_id());
+  renewal.mutable_attachments(0)->set_generation(volume.generation());
+  commit_edit([&](ChangeDraft& draft) {
+    draft.set_caller({.release = Release::kPrevious});
+    EXPECT_TRUE(renew_leases(draft, leases, renewal, now));
+  });
+  EXPECT_THAT(commit_group({"base@a", "other@a"}).error().message, HasSubstr("0.1.0"));
+}
+
 TEST_F(SnapshotGroupsTest, AbortReleasesAnOriginThatIsAMemberToo) {
   ASSERT_TRUE(commit_request(create_snapshot, "base@origin"));
   const VolumeId clone_id =

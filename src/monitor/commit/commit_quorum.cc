@@ -66,14 +66,14 @@ void CommitQuorum::store_commit(const proto::StateChange& change, std::string_vi
 }
 
 void CommitQuorum::wait_for_majority(Task completion) {
-  KOBALT_CHECK(state_.needs_migration());
+  KOBALT_CHECK(!state_.is_finalized());
   completion_ = std::move(completion);
   check_quorum();
 }
 
 void CommitQuorum::record_consistent_server(ServerId server_id) {
-  if (!is_established_ && state_.needs_migration()) {
-    consistent_server_ids_.insert(server_id);
+  if (!is_established_ && !state_.is_finalized() &&
+      consistent_server_ids_.insert(server_id).second) {
     check_quorum();
   }
 }
@@ -127,9 +127,6 @@ void CommitQuorum::expire_polls() {
       std::exchange(voter.poll, std::nullopt)->send_reply(proto::CommitOrder());
     }
   }
-  if (state_.needs_migration()) {
-    check_quorum();
-  }
   outage_ = now - listening_time_ < kReportTimeout || is_reachable() ? "" : describe_outage();
 }
 
@@ -153,7 +150,7 @@ void CommitQuorum::send_order(ServerId server_id, Voter& voter) {
     voter.feed.emplace(archive_source_);
   }
   std::optional<proto::ArchiveOrder> archive;
-  // The id comes first: a server that holds none may have an archive of version 1 in either slot.
+  // A server accepts kAppendArchive until it holds an id, and the two would share a slot.
   if (voter.feed && voter.report.known_state().has_commit()) {
     archive = voter.feed->build_order(voter.report, voter.disk_ids);
   }
@@ -199,15 +196,12 @@ void CommitQuorum::count_late_witnesses() {
 
 bool CommitQuorum::has_quorum(ServerPredicate has_stored, ServerPredicate has_archived,
                               bool accepts_half) const {
-  if (!is_started_ && state_.needs_migration()) {
+  if (!is_started_ && !state_.is_finalized()) {
     const auto is_consistent = [this](ServerId server_id) {
       return consistent_server_ids_.contains(server_id);
     };
     if (is_established_) {
       return true;
-    }
-    if (loop_.get_time() < std::max(listening_time_, outdated_server_time_) + kReportTimeout) {
-      return false;
     }
     const proto::CommitSets sets = select_commit_sets(state_, {}, is_consistent);
     return sets.voter_ids().empty() ||
@@ -277,9 +271,6 @@ std::optional<proto::CommitSets> CommitQuorum::propose_sets(ServerPredicate lose
 }
 
 std::string CommitQuorum::describe_outage() const {
-  if (!is_started_ && state_.needs_migration()) {
-    return std::string(kMigrationAdvice);
-  }
   if (const proto::CommitSets& sets = commits_.previous_sets();
       !sets.voter_ids().empty() && sets.witness_ids().empty()) {
     return "no commit quorum: an override of the quorum was interrupted; start every server that "
@@ -288,8 +279,9 @@ std::string CommitQuorum::describe_outage() const {
   std::vector<ServerId> missing_ids;
   for (const auto& [server_id, entry] : state_.get_map().servers) {
     const bool is_missing =
-        !is_responsive(server_id) &&
-        (is_voter(commits_.sets(), server_id) || is_voter(commits_.previous_sets(), server_id));
+        is_started_ ? !is_responsive(server_id) && (is_voter(commits_.sets(), server_id) ||
+                                                    is_voter(commits_.previous_sets(), server_id))
+                    : !consistent_server_ids_.contains(server_id);
     if (is_missing && missing_ids.size() < kMaxListedServers) {
       missing_ids.push_back(server_id);
     }

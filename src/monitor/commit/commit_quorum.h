@@ -24,6 +24,7 @@ class CommitQuorum {
 
   /// Includes the commit that is being stored.
   [[nodiscard]] const proto::CommitHistory& get_commits() const { return commits_; }
+  [[nodiscard]] const RecentChanges& get_recent_changes() const { return recent_changes_; }
 
   /// Returns whether a server that reports `known` holds a change that this leader's log lacks.
   [[nodiscard]] bool is_behind(proto::KnownState known) const;
@@ -31,12 +32,14 @@ class CommitQuorum {
   /// Takes the next commit of the log and its encoding, before it is applied to the state.
   /// `completion` runs once it takes effect, possibly within this call.
   void store_commit(const proto::StateChange& change, std::string_view bytes, Task completion);
-  /// Stands for a term's first commit while the state needs its migration. `completion` runs once a
-  /// majority of the servers has shown that it knows no later state, and no outdated server runs.
+  /// Takes a commit from before the upgrade is finalized, which has no id.
+  void skip_commit(const proto::StateChange& change) {
+    recent_changes_.restart_after(change.sequence());
+  }
+  /// Stands for a term's first commit while the upgrade is not finalized. `completion` runs once a
+  /// majority of the servers has shown that it knows no later state.
   void wait_for_majority(Task completion);
   void record_consistent_server(ServerId server_id);
-  /// A server of an earlier release runs, so the cluster was not stopped for the migration.
-  void record_outdated_server() { outdated_server_time_ = loop_.get_time(); }
   /// Lets half of the voters commit for a few seconds, if `server_id` has an intact disk and the
   /// term is established. The first commit of any other term needs one server of each half.
   void record_registration_attempt(ServerId server_id);
@@ -106,7 +109,6 @@ class CommitQuorum {
   /// Since when this monitor has run without a pause.
   TimePoint listening_time_;
   TimePoint expiry_time_;
-  TimePoint outdated_server_time_ = TimePoint::min();
   std::string outage_;
 };
 

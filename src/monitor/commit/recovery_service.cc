@@ -52,7 +52,7 @@ proto::StateChange build_provisional_state(proto::StateChange snapshot, const Cl
 }
 
 void log_recovery(RecoveryPlan& plan, const AuditAuthor& author) {
-  if (get_stated_version(plan.snapshot) == ClusterVersion::kVersion1) {
+  if (get_stated_schema(plan.snapshot) == Release::kPrevious) {
     return;
   }
   auto& entries = *plan.snapshot.mutable_audit_entries();

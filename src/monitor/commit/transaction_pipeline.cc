@@ -19,16 +19,6 @@ constexpr Duration kStallTimeout = 500ms;
 /// Gives the servers time to show that the state is stale before it answers any query.
 constexpr Duration kFirstStallTimeout = 1500ms;
 
-void propose_commit_sets(const CommitQuorum& quorum, ChangeDraft& draft) {
-  const auto loses_disks = [&](ServerId server_id) {
-    const proto::ServerRecord* record = draft.find_record(server_id);
-    return record == nullptr || record->disks().empty();
-  };
-  if (std::optional<proto::CommitSets> sets = quorum.propose_sets(loses_disks)) {
-    draft.set_commit_sets(std::move(*sets));
-  }
-}
-
 }  // namespace
 
 TransactionPipeline::TransactionPipeline(EventLoop& loop, Stores stores, ClusterState& state,
@@ -78,7 +68,7 @@ void TransactionPipeline::mark_stale(std::string reason) {
 }
 
 void TransactionPipeline::replace_state(const proto::StateChange& snapshot, Task completion) {
-  replacement_ = [this, bytes = encode_change(snapshot), schema = get_stated_version(snapshot),
+  replacement_ = [this, bytes = encode_change(snapshot), schema = get_stated_schema(snapshot),
                   sequence = snapshot.sequence(), completion = std::move(completion)]() mutable {
     // The servers remember rounds that derive from the terms of the lost log.
     stores_.log.raise_term(sequence);
@@ -136,8 +126,6 @@ void TransactionPipeline::run_step() {
     apply_batch(std::exchange(pending_, std::nullopt).value().batch);
   } else if (pending_) {
     run_queries();
-  } else if (state_.needs_migration() && !is_marked_stale()) {
-    migrate_state();
   } else if (is_compaction_due && !(was_compacting_ && has_batch())) {
     was_compacting_ = true;
     compact_log();
@@ -153,7 +141,7 @@ void TransactionPipeline::begin_term() {
   Batch batch;
   if (is_marked_stale()) {
     finish_step();
-  } else if (state_.needs_migration()) {
+  } else if (!state_.is_finalized()) {
     wait_for_quorum(std::move(batch), {});
   } else {
     batch.change.set_sequence(state_.get_sequence() + 1);
@@ -161,17 +149,6 @@ void TransactionPipeline::begin_term() {
     batch.change.set_is_empty_commit(true);
     write_batch(std::move(batch));
   }
-}
-
-void TransactionPipeline::migrate_state() {
-  ChangeDraft draft(state_);
-  draft.raise_version(kMinPeerVersion);
-  propose_commit_sets(stores_.quorum, draft);
-  Batch batch;
-  batch.change = std::move(draft).build_change();
-  batch.change.set_term_id(term_id_);
-  stores_.log.set_next_schema(kMinPeerVersion);
-  write_batch(std::move(batch));
 }
 
 void TransactionPipeline::run_operations(Scope scope, ChangeDraft& draft, Batch& batch) {
@@ -195,21 +172,33 @@ void TransactionPipeline::run_batch() {
   run_operations(Scope::kRecords, draft, batch);
   run_operations(Scope::kQuery, draft, batch);
 
+  const bool is_finalizing = draft.is_finalized() && !state_.is_finalized();
   const bool has_new_epoch =
       std::exchange(sets_epoch_, state_.get_map().epoch) != state_.get_map().epoch;
-  if (!is_marked_stale() && (has_new_epoch || (policy && stores_.quorum.is_reachable()))) {
-    propose_commit_sets(stores_.quorum, draft);
+  if (is_finalizing || (state_.is_finalized() && !is_marked_stale() &&
+                        (has_new_epoch || (policy && stores_.quorum.is_reachable())))) {
+    const auto loses_disks = [&](ServerId server_id) {
+      const proto::ServerRecord* record = draft.find_record(server_id);
+      return record == nullptr || record->disks().empty();
+    };
+    if (std::optional<proto::CommitSets> sets = stores_.quorum.propose_sets(loses_disks)) {
+      draft.set_commit_sets(std::move(*sets));
+    }
   }
   const bool needs_quorum = draft.has_edits();
   KOBALT_CHECK(!needs_quorum || (is_established_ && !is_marked_stale()));
   run_operations(Scope::kPositions, draft, batch);
-  if (!is_mutated("upgrade_keep_schema_version")) {
-    stores_.log.set_next_schema(draft.get_version());
+  if (draft.is_finalized() && !is_mutated("upgrade_keep_schema_version")) {
+    stores_.log.set_next_schema(Release::kCurrent);
   }
 
   batch.change = std::move(draft).build_change();
   if (!needs_quorum) {
     batch.change.clear_sequence();
+  }
+  if (is_finalizing) {
+    batch.change.set_term_id(term_id_);
+    stores_.archiver.reset();
   }
   if (!batch.change.map_delta().empty()) {
     KOBALT_CHECK(needs_quorum);
@@ -270,8 +259,11 @@ void TransactionPipeline::wait_for_quorum(Batch batch, std::string_view bytes) {
     }
   };
   const proto::StateChange& change = pending_->batch.change;
-  if (change.sequence() != 0) {
+  if (!stores_.archiver) {
     stores_.quorum.store_commit(change, bytes, std::move(completion));
+  } else if (is_established_) {
+    stores_.quorum.skip_commit(change);
+    stores_.archiver->archive_change(change, std::move(completion));
   } else {
     stores_.quorum.wait_for_majority(std::move(completion));
   }
@@ -302,7 +294,10 @@ void TransactionPipeline::apply_batch(Batch batch) {
 void TransactionPipeline::compact_log() {
   ChangeLog& log = stores_.log;
   Task completion = lifetime_.guard([this] { finish_step(); });
-  if (checkpoint_ && checkpoint_->is_complete()) {
+  if (!state_.is_finalized()) {
+    // Release 0.1.0 reads no checkpoints.
+    log.replace_content(state_.encode_snapshot(), std::move(completion));
+  } else if (checkpoint_ && checkpoint_->is_complete()) {
     checkpoint_.reset();
     log.finish_checkpoint(std::move(completion));
   } else {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "monitor/commit/archiver.h"
 #include "monitor/commit/commit_quorum.h"
 #include "monitor/log/change_log.h"
 #include "monitor/state/change_draft.h"
@@ -37,6 +38,8 @@ class TransactionPipeline {
   struct Stores {
     ChangeLog& log;
     CommitQuorum& quorum;
+    /// Set until the upgrade is finalized. The pipeline resets it then.
+    std::optional<Archiver>& archiver;
   };
 
   /// Begins the term with an empty commit. `commit_handler` runs after each batch, before the
@@ -61,10 +64,10 @@ class TransactionPipeline {
     return is_stalled() && pending_->volume_ids.contains(volume_id);
   }
 
-  /// Returns the version that etcd holds, even if its commit still waits for a quorum.
-  [[nodiscard]] ClusterVersion get_logged_version() const {
-    return pending_ ? std::max(state_.get_version(), get_stated_version(pending_->batch.change))
-                    : state_.get_version();
+  /// Returns whether etcd holds the finalization, even if that still waits for its quorum.
+  [[nodiscard]] bool is_schema_raised() const {
+    return state_.is_finalized() ||
+           (pending_ && get_stated_schema(pending_->batch.change) == Release::kCurrent);
   }
 
   void submit_operation(Scope scope, Operation operation);
@@ -107,7 +110,6 @@ class TransactionPipeline {
   void run_step();
   void finish_step();
   void begin_term();
-  void migrate_state();
   void run_operations(Scope scope, ChangeDraft& draft, Batch& batch);
   void run_batch();
   void run_queries();

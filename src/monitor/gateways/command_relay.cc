@@ -55,7 +55,7 @@ void CommandRelay::add_command(const proto::CallGatewayRequest& request, Respond
 proto::GatewayInstructions CommandRelay::build_instructions(
     const proto::GatewayReport& report) const {
   proto::GatewayInstructions instructions;
-  instructions.set_cluster_version(encode_version(state_.get_version()));
+  instructions.set_is_finalized(state_.is_finalized());
   const std::string& name = report.gateway().name();
   if (gateways_.count_running(name) > 1) {
     return instructions;

@@ -22,7 +22,7 @@ ChangeLog::ChangeLog(const KeyValueContext& context, std::string head_value,
     : context_(context),
       failure_handler_(std::move(failure_handler)),
       head_value_(std::move(head_value)),
-      head_(decode_head(head_value_, context.version).value()),
+      head_(decode_head(head_value_, context.release).value()),
       retry_timer_(context.loop) {
   KOBALT_CHECK(context.options.log_page_bytes <= kMaxTransactionBytes / 2);
 }
@@ -96,8 +96,8 @@ void ChangeLog::write_next_page(PageWrite write) {
   const std::size_t offset_bytes = write.written_page_count * page_bytes;
   const std::uint64_t page_index = head_.end_page() + write.written_page_count++;
   const std::string_view content = std::string_view(write.bytes).substr(offset_bytes, page_bytes);
-  // A recovery can restore a state of version 1, whose head cannot describe compressed pages.
-  const bool is_uncompressed = write.is_snapshot && next_schema_ == ClusterVersion::kVersion1;
+  // A recovery can put an unfinalized state into a finalized log. Release 0.1.0 must read it.
+  const bool is_uncompressed = write.is_snapshot && next_schema_ == Release::kPrevious;
   Transaction transaction;
   transaction.puts.push_back(
       {context_.layout.get_page_key(page_index),
@@ -143,16 +143,14 @@ void ChangeLog::swap_head(Transaction transaction, Task completion) {
   head_.set_sequence(head_.sequence() + 1);
   const TimePoint now = context_.loop.get_time();
   head_.set_server_count(context_.server_contacts.count_contacts(now));
-  // A refused migration leaves the head as release 0.1.0 wrote it.
-  const bool is_migrated =
-      head_.schema_version() > static_cast<std::uint32_t>(ClusterVersion::kVersion1);
-  if (is_migrated && !head_.has_first_compressed_page()) {
+  const bool is_finalized = head_.schema_version() > static_cast<std::uint32_t>(Release::kPrevious);
+  if (is_finalized && !head_.has_first_compressed_page()) {
     head_.set_first_compressed_page(head_.end_page());
   }
-  head_.set_first_hash(is_migrated ? first_hash_ : 0);
-  head_.set_end_hash(is_migrated ? end_hash_ : 0);
-  head_.set_server_echo_count(is_migrated ? context_.server_echoes.count_contacts(now) : 0);
-  head_.set_gateway_echo_count(is_migrated ? context_.gateway_echoes.count_contacts(now) : 0);
+  head_.set_first_hash(is_finalized ? first_hash_ : 0);
+  head_.set_end_hash(is_finalized ? end_hash_ : 0);
+  head_.set_server_echo_count(is_finalized ? context_.server_echoes.count_contacts(now) : 0);
+  head_.set_gateway_echo_count(is_finalized ? context_.gateway_echoes.count_contacts(now) : 0);
   transaction.guard_key = context_.layout.get_head_key();
   transaction.expected_value = head_value_;
   transaction.puts.push_back({transaction.guard_key, head_.SerializeAsString()});

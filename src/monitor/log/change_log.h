@@ -32,7 +32,7 @@ class ChangeLog {
   void claim_log(std::uint64_t end_hash, Task completion);
 
   /// The head takes this schema version atomically with the next bytes that are written.
-  void set_next_schema(ClusterVersion schema) { next_schema_ = schema; }
+  void set_next_schema(Release schema) { next_schema_ = schema; }
 
   /// Empty `bytes` only confirm that no other monitor had claimed the log when the call began.
   void append_bytes(std::string bytes, Task completion);
@@ -81,7 +81,7 @@ class ChangeLog {
   std::string head_value_;
   /// Ahead of `head_value_` while a transaction is pending.
   proto::LogHead head_;
-  std::optional<ClusterVersion> next_schema_;
+  std::optional<Release> next_schema_;
   Transaction pending_transaction_;
   Task pending_completion_;
   TimePoint transaction_start_time_;

@@ -22,7 +22,7 @@ void Election::poll_head() {
 
 void Election::handle_head(Result<std::string> value) {
   const Result<proto::LogHead> head =
-      value.and_then([&](const std::string& text) { return decode_head(text, context_.version); });
+      value.and_then([&](const std::string& text) { return decode_head(text, context_.release); });
   if (!head) {
     // The leader may have been cut off from the store too, so it gets a full timeout afterwards.
     head_value_.clear();
@@ -66,7 +66,7 @@ void Election::handle_head(Result<std::string> value) {
 bool Election::is_better_connected(const proto::LogHead& head) const {
   const TimePoint now = context_.loop.get_time();
   const bool has_more_servers = context_.server_contacts.count_contacts(now) > head.server_count();
-  if (head.schema_version() == static_cast<std::uint32_t>(ClusterVersion::kVersion1)) {
+  if (head.schema_version() == static_cast<std::uint32_t>(Release::kPrevious)) {
     return has_more_servers;
   }
   // The counts are samples. The margins keep two monitors from taking turns.

@@ -106,7 +106,7 @@ class EtcdStoreTest : public testing::Test {
                                context->layout.read_head(*store, callback);
                              }).value();
     return wait_for_result<void>([&](auto callback) {
-             follower->follow_head(decode_head(head_value, kCurrentVersion).value(), callback);
+             follower->follow_head(decode_head(head_value, Release::kCurrent).value(), callback);
            })
         .map([&] { return head_value; });
   }
@@ -114,7 +114,7 @@ class EtcdStoreTest : public testing::Test {
   ClusterState claim_log(std::unique_ptr<ChangeLog>& log) {
     log = std::make_unique<ChangeLog>(*context, follow_log().value(),
                                       [this](const Error& error) { complete_with_error(error); });
-    log->set_next_schema(kCurrentVersion);
+    log->set_next_schema(Release::kCurrent);
     EXPECT_TRUE(wait_for_result<void>([&](auto callback) {
       log->claim_log(follower->get_end_hash(), [callback] { callback({}); });
     }));
@@ -237,7 +237,7 @@ TEST_F(EtcdStoreTest, FollowerDiscardsPagesOfAnErasedLog) {
       {context->layout.get_head_key(), follow_log().value(), {}, KeyRange{"/", "0"}}));
 
   ChangeLog other_log(*context, "", [this](const Error& error) { complete_with_error(error); });
-  other_log.set_next_schema(kCurrentVersion);
+  other_log.set_next_schema(Release::kCurrent);
   ASSERT_TRUE(append_bytes(other_log, encode_volume(1, "current")));
   EXPECT_FALSE(follow_log());
   EXPECT_EQ(claim_log(log).get_volumes().at(1).name(), "current");

@@ -18,8 +18,8 @@ struct KeyValueContext {
   LogLayout layout;
   /// Identifies this process in the head.
   std::uint64_t leader_token;
-  /// See RpcContext::version.
-  ClusterVersion version = kCurrentVersion;
+  /// See RpcContext::release.
+  Release release = Release::kCurrent;
   /// By any request. A server turns to a follower only while the leader does not answer it.
   ContactCounter server_contacts{2 * options.election_timeout};
   /// By a large echo, which servers and gateways send to every monitor.

@@ -25,14 +25,14 @@ void LogLayout::read_head(KeyValueStore& store, Callback<std::string> callback) 
                    });
 }
 
-Result<proto::LogHead> decode_head(const std::string& value, ClusterVersion version) {
+Result<proto::LogHead> decode_head(const std::string& value, Release release) {
   proto::LogHead head;
   if (value.empty()) {
-    head.set_schema_version(static_cast<std::uint32_t>(ClusterVersion::kVersion1));
+    head.set_schema_version(static_cast<std::uint32_t>(Release::kPrevious));
   } else if (!head.ParseFromString(value)) {
     return make_error(ErrorCode::kCorrupted, "the head key in etcd is malformed");
   }
-  const auto max_version = static_cast<std::uint32_t>(version);
+  const auto max_version = static_cast<std::uint32_t>(release);
   if (head.schema_version() == 0 || head.schema_version() > max_version) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "etcd holds schema_version={}, and this monitor supports schema_version={}",

@@ -7,7 +7,7 @@
 #include "base/types.h"
 #include "monitor/log/key_value_store.h"
 #include "monitor/state/monitor_state.pb.h"
-#include "protocol/versions.h"
+#include "protocol/release.h"
 
 namespace kobalt {
 
@@ -28,8 +28,8 @@ class LogLayout {
   std::string prefix_;
 };
 
-/// An empty `value` is the head of a new cluster. Fails for a schema version after `version`.
-Result<proto::LogHead> decode_head(const std::string& value, ClusterVersion version);
+/// An empty `value` is the head of a new cluster. Fails for a schema version after `release`.
+Result<proto::LogHead> decode_head(const std::string& value, Release release);
 
 /// Returns the next value of the hash chain in LogHead.
 std::uint64_t extend_page_hash(std::uint64_t hash, std::string_view page);

@@ -41,7 +41,7 @@ MachineService::MachineService(ClusterRuntime& runtime, RpcServer& server,
   register_leader_method(kReportMachine, std::bind_front(&MachineService::handle_report, this));
   register_leader_method(kListMachines,
                          [this](const proto::Empty& /*request*/, const Caller& /*caller*/) {
-                           return table_->list_machines(loop_.get_time());
+                           return table_->list_machines(server_.list_callers(), loop_.get_time());
                          });
   register_leader_method(kStageCredentials, [this](const auto& request, const Caller& /*caller*/) {
     table_->stage_credentials(request, loop_.get_time());

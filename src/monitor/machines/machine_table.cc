@@ -73,7 +73,8 @@ void MachineTable::stage_credentials(const proto::StageCredentialsRequest& reque
   min_key_version_ = std::max(min_key_version_, request.min_key_version());
 }
 
-proto::MachineList MachineTable::list_machines(TimePoint now) const {
+proto::MachineList MachineTable::list_machines(std::span<const Caller> callers,
+                                               TimePoint now) const {
   proto::MachineList list;
   list.set_is_complete(now - start_time_ > kSilenceTimeout);
   for (const auto& [key, entry] : entries_) {
@@ -81,6 +82,18 @@ proto::MachineList MachineTable::list_machines(TimePoint now) const {
     if (is_up || !entry.info.report().name().starts_with(kCommandNamePrefix)) {
       proto::MachineInfo& info = *list.add_machines() = entry.info;
       info.set_is_up(is_up);
+    }
+  }
+  std::set<std::pair<std::uint64_t, std::uint32_t>> listed_credentials;
+  for (const Caller& caller : callers) {
+    if (caller.release == Release::kPrevious &&
+        listed_credentials.emplace(caller.credential_id, caller.key_version).second) {
+      proto::MachineReport report;
+      report.set_name(fmt::format("a {} of the previous release", get_role_name(caller.role)));
+      report.set_oldest_key_version(caller.key_version);
+      report.set_newest_key_version(caller.key_version);
+      report.set_error("it needs `kobalt credential install` and a restart, or an upgrade");
+      *list.add_machines() = make_info(caller, std::move(report));
     }
   }
   return list;

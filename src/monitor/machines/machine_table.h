@@ -29,7 +29,9 @@ class MachineTable {
                                            TimePoint now);
   void stage_credentials(const proto::StageCredentialsRequest& request, TimePoint now);
 
-  [[nodiscard]] proto::MachineList list_machines(TimePoint now) const;
+  /// `callers` are those of the present connections, which reveal the processes that cannot report.
+  [[nodiscard]] proto::MachineList list_machines(std::span<const Caller> callers,
+                                                 TimePoint now) const;
 
  private:
   struct Entry {

@@ -46,13 +46,17 @@ TEST_F(MachineTableTest, LearnsRetirementOnlyFromMonitors) {
   EXPECT_EQ(send_report(PeerRole::kClient, 1, 1).min_key_version(), 2);
 }
 
-TEST_F(MachineTableTest, ListsSilentProcesses) {
+TEST_F(MachineTableTest, ListsSilentProcessesAndThoseOfThePreviousRelease) {
   send_report(PeerRole::kServer, 1, 1);
-  EXPECT_FALSE(table.list_machines(now).is_complete());
-  const proto::MachineList list = table.list_machines(now + 10s);
+  EXPECT_FALSE(table.list_machines({}, now).is_complete());
+  const Caller outdated{PeerRole::kClient, 2, 1, Release::kPrevious};
+  const proto::MachineList list =
+      table.list_machines(std::array{outdated, outdated, Caller()}, now + 10s);
   EXPECT_TRUE(list.is_complete());
-  ASSERT_EQ(list.machines_size(), 1);
+  ASSERT_EQ(list.machines_size(), 2);
   EXPECT_FALSE(list.machines(0).is_up());
+  EXPECT_TRUE(list.machines(1).is_up());
+  EXPECT_EQ(list.machines(1).report().newest_key_version(), 1);
 }
 
 }  // namespace

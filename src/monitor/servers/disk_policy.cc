@@ -34,8 +34,7 @@ constexpr Duration kMinRefillDelay = 60s;
 constexpr double kWeightTolerance = 0.02;
 
 void put_directive(ChangeDraft& draft, ServerId server_id, std::uint64_t disk_id,
-                   proto::DiskGoal goal, const std::string& reason,
-                   bool is_data_loss_confirmed = false) {
+                   proto::DiskGoal goal, const std::string& reason) {
   auto& directives = *draft.edit_record(server_id).mutable_disk_directives();
   const auto found = std::ranges::find(directives, disk_id, &proto::DiskDirective::disk_id);
   proto::DiskDirective& directive = found == directives.end() ? *directives.Add() : *found;
@@ -43,7 +42,6 @@ void put_directive(ChangeDraft& draft, ServerId server_id, std::uint64_t disk_id
   directive.set_goal(goal);
   directive.set_sequence(draft.get_next_sequence());
   directive.set_reason(reason);
-  directive.set_is_data_loss_confirmed(is_data_loss_confirmed);
 }
 
 }  // namespace
@@ -52,12 +50,8 @@ void DiskPolicy::update_disks(ChangeDraft& draft) {
   assess_absent_disks();
   const std::size_t disk_count = update_suspects();
   impaired_server_ids_.clear();
-  given_up_server_ids_.clear();
   for (const auto& [server_id, entry] : state_.get_map().servers) {
     const ServerView& view = tracker_.get_view(server_id);
-    if (state_.get_servers().at(server_id).is_data_loss_confirmed() && !tracker_.is_up(server_id)) {
-      given_up_server_ids_.push_back(server_id);
-    }
     const bool is_impaired = !tracker_.is_up(server_id) || view.has_recovering_partition ||
                              view.assessment.reachability == Reachability::kUnreachable;
     if (is_impaired && state_.get_partition_count(server_id) > 0 &&
@@ -215,13 +209,6 @@ void DiskPolicy::update_record(ChangeDraft& draft, ServerId server_id) const {
     draft.edit_record(server_id).mutable_disk_directives()->DeleteSubrange(
         static_cast<int>(obsolete - record.disk_directives().begin()), 1);
   }
-  for (const proto::DiskReport& disk : view.get_disk_reports()) {
-    if (disk.condition() == proto::DISK_UP &&
-        get_directive(record, disk.disk_id()).is_data_loss_confirmed()) {
-      // The confirmation does not cover the writes that the disk acknowledges from now on.
-      put_directive(draft, server_id, disk.disk_id(), proto::DISK_GOAL_REMOVE, "");
-    }
-  }
   // Until the server names a draining disk's partitions, a lower weight would move other ones.
   const bool is_drain_unreported =
       view.draining_partitions.empty() &&
@@ -306,8 +293,6 @@ proto::DiskOrders DiskPolicy::build_orders(ServerId server_id, const Assignment*
   *orders.mutable_directives() = record.disk_directives();
   orders.mutable_impaired_server_ids()->Add(impaired_server_ids_.begin(),
                                             impaired_server_ids_.end());
-  orders.mutable_given_up_server_ids()->Add(given_up_server_ids_.begin(),
-                                            given_up_server_ids_.end());
   orders.set_was_duplicate_refused(std::exchange(assessment.was_duplicate_refused, false));
   orders.set_must_drain_locally(
       assignment != nullptr && !view.draining_partitions.empty() &&
@@ -360,15 +345,7 @@ Result<proto::Empty> DiskPolicy::set_goal(ChangeDraft& draft,
     }
     const proto::DiskDirective& previous =
         get_directive(*draft.find_record(server_id), request.disk_id());
-    const bool is_given_up =
-        request.is_data_loss_confirmed() && request.goal() == proto::DISK_GOAL_REMOVE;
-    if (is_given_up && disk->condition() == proto::DISK_UP) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "{} was last reported as up; remove it without --confirm-data-loss",
-                        subject);
-    }
-    const bool needs_room =
-        request.goal() != proto::DISK_GOAL_USE && disk->partition_count() > 0 && !is_given_up;
+    const bool needs_room = request.goal() != proto::DISK_GOAL_USE && disk->partition_count() > 0;
     return check_finalized(draft, "changing a disk")
         .and_then([&] {
           return check_not_superseded(subject, previous.sequence(), request.known_sequence());
@@ -380,7 +357,7 @@ Result<proto::Empty> DiskPolicy::set_goal(ChangeDraft& draft,
         })
         .map([&] {
           suspects_.erase(request.disk_id());
-          put_directive(draft, server_id, request.disk_id(), request.goal(), "", is_given_up);
+          put_directive(draft, server_id, request.disk_id(), request.goal(), "");
           return proto::Empty();
         });
   }

@@ -54,7 +54,6 @@ class DiskPolicy {
   /// By server id and disk id, the running time since which the disk is absent and its server up.
   absl::btree_map<std::pair<ServerId, std::uint64_t>, Duration> absence_start_times_;
   std::vector<ServerId> impaired_server_ids_;
-  std::vector<ServerId> given_up_server_ids_;
 };
 
 }  // namespace kobalt

@@ -66,10 +66,6 @@ void MembershipPolicy::update_members(ChangeDraft& draft, bool is_salvaging) {
   for (const auto& [server_id, entry] : state.get_map().servers) {
     const proto::ServerRecord& record = state.get_servers().at(server_id);
     const bool is_removing = record.membership() == proto::MEMBERSHIP_REMOVING;
-    if (record.is_data_loss_confirmed() && tracker_.is_up(server_id)) {
-      // The confirmation does not cover the writes that the server acknowledges from now on.
-      draft.edit_record(server_id).set_is_data_loss_confirmed(false);
-    }
     const bool has_mergeable_copy = !record.unsalvaged_partition_ids().empty() &&
                                     tracker_.get_view(server_id).liveness != Liveness::kDown;
     if (is_removing && !is_salvaging && !has_mergeable_copy &&
@@ -289,25 +285,14 @@ Result<proto::Empty> MembershipPolicy::set_membership(ChangeDraft& draft,
     }
     leaving.insert(*found);
   }
-  for (const ServerId leaving_id : leaving) {
-    if (request.is_data_loss_confirmed() && tracker_.is_up(leaving_id)) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "server {} is up; remove it without --confirm-data-loss, or stop it first",
-                        leaving_id);
-    }
-  }
-  // It ends a stall, so it must not depend on room for a rebuild.
-  const bool is_given_up =
-      request.is_data_loss_confirmed() && request.membership() == proto::MEMBERSHIP_REMOVING;
   absl::erase_if(leaving, [&](ServerId id) { return draft.find_entry(id)->weight == 0; });
-  if (request.membership() != proto::MEMBERSHIP_ACTIVE && !leaving.empty() && !is_given_up) {
+  if (request.membership() != proto::MEMBERSHIP_ACTIVE && !leaving.empty()) {
     if (const Result<void> validity = validate_drain(draft, leaving); !validity) {
       return make_error(validity.error().code, "server {} cannot leave: {}",
                         fmt::join(leaving, ", "), validity.error().message);
     }
   }
   record_command(draft, *server_id).set_membership(request.membership());
-  draft.edit_record(*server_id).set_is_data_loss_confirmed(is_given_up);
   update_weight(draft, *server_id);
   if (request.membership() == proto::MEMBERSHIP_REMOVING) {
     removal_times_[*server_id] = tracker_.get_running_time();

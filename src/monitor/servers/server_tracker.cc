@@ -38,7 +38,6 @@ void store_report(ServerView& view, const proto::PartitionReport& report,
   view.report_epoch = report.epoch();
   view.synchronized_partitions = {report.synchronized().begin(), report.synchronized().end()};
   replace_partitions(view.salvageable_partitions, report.salvageable(), partition_count);
-  replace_partitions(view.unverified_partitions, report.unverified(), partition_count);
   replace_partitions(view.partitions_with_dropped_writes, report.with_dropped_writes(),
                      partition_count);
   replace_partitions(view.nonmember_copies, report.nonmember_copies(), partition_count);

@@ -97,7 +97,6 @@ struct ServerView {
   PartitionIdSet draining_partitions;
   PartitionIdSet salvageable_partitions;
   PartitionIdSet partitions_with_dropped_writes;
-  PartitionIdSet unverified_partitions;
   PartitionIdSet nonmember_copies;
   bool has_unchecked_copies = false;
   /// The report_sequence that last added a missing or draining partition.

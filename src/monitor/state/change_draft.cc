@@ -60,8 +60,10 @@ void ChangeDraft::add_command(std::uint64_t token) {
 }
 
 void ChangeDraft::add_audit_entry(proto::AuditEntry entry) {
-  entry.set_entry_id(++last_audit_id_);
-  *change_.add_audit_entries() = std::move(entry);
+  if (is_finalized()) {
+    entry.set_entry_id(++last_audit_id_);
+    *change_.add_audit_entries() = std::move(entry);
+  }
 }
 
 void ChangeDraft::log_member_changes(const proto::VolumeRecord& previous,
@@ -162,7 +164,7 @@ void ChangeDraft::put_revocation(const proto::GatewayRevocation& revocation) {
 }
 
 bool ChangeDraft::has_edits() const {
-  return !volumes_.empty() || !records_.empty() || !rows_.empty() || !abandoned_copies_.empty() ||
+  return !volumes_.empty() || !records_.empty() || !rows_.empty() ||
          delta_ != MapDelta{.epoch = delta_.epoch} || change_.ByteSizeLong() > 0;
 }
 
@@ -182,12 +184,6 @@ proto::StateChange ChangeDraft::build_change() && {
     // An invalid delta in the log would stop every future leader.
     KOBALT_CHECK(validate_delta(state_.get_map(), delta_).has_value());
     change_.set_map_delta(encode_delta(delta_));
-  }
-  const Epoch epoch = change_.map_delta().empty() ? state_.get_map().epoch : delta_.epoch;
-  for (const ReplicaKey copy : abandoned_copies_) {
-    if (find_entry(copy.server_id) != nullptr) {
-      add_retained_copy(change_, copy, epoch).set_is_abandoned(true);
-    }
   }
   // Such a change certainly needs a commit quorum.
   if (!volumes_.empty() || !change_.map_delta().empty()) {

@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <algorithm>
 #include <cstdint>
 #include <string>
 
@@ -24,19 +23,20 @@ class ChangeDraft {
   /// The author of the following calls of log_action.
   [[nodiscard]] const AuditAuthor& get_author() const { return author_; }
   void set_author(AuditAuthor author) { author_ = std::move(author); }
+  /// Both have no effect until the upgrade is finalized.
   void log_action(AuditAction action) {
     add_audit_entry(make_audit_entry(author_, std::move(action)));
   }
   void add_audit_entry(proto::AuditEntry entry);
 
-  [[nodiscard]] ClusterVersion get_version() const {
-    return std::max(state_.get_version(), get_stated_version(change_));
+  /// See ClusterState::is_finalized.
+  [[nodiscard]] bool is_finalized() const {
+    return state_.is_finalized() || get_stated_schema(change_) == Release::kCurrent;
   }
-  [[nodiscard]] bool is_enabled(Feature feature) const {
-    return kobalt::is_enabled(get_version(), feature);
+  void mark_finalized() {
+    set_schema(change_, Release::kCurrent);
+    log_action({"cluster.finalize-upgrade", "cluster"});
   }
-  [[nodiscard]] bool is_finalized() const { return get_version() >= kMinPeerVersion; }
-  void raise_version(ClusterVersion version) { set_stated_version(change_, version); }
 
   [[nodiscard]] const ClusterState& get_state() const { return state_; }
   /// Returns the epoch that this draft commits if it edits the map.
@@ -78,15 +78,6 @@ class ChangeDraft {
     add_retained_copy(change_, copy, state_.get_map().epoch);
   }
   void erase_retained_copy(ReplicaKey copy) { add_retained_copy(change_, copy, 0); }
-  /// Retains the copy as abandoned. Its server must not be a member of the row after this draft.
-  void abandon_copy(ReplicaKey copy) { abandoned_copies_.insert(copy); }
-  /// Replaces the marks of a committed retained copy, which also ends its abandonment.
-  void set_superseding_servers(ReplicaKey copy, const MemberList& server_ids) {
-    add_retained_copy(change_, copy, state_.get_retained_copies().at(copy))
-        .mutable_superseding_server_ids()
-        ->Add(server_ids.begin(), server_ids.end());
-  }
-  void put_salvage(proto::SalvageRecord salvage) { *change_.add_salvages() = std::move(salvage); }
 
   [[nodiscard]] const std::string& get_stale_reason() const { return state_.get_stale_reason(); }
 
@@ -101,8 +92,10 @@ class ChangeDraft {
   void put_token(const proto::TokenRecord& token);
   void put_revocation(const proto::GatewayRevocation& revocation);
 
-  /// Also covers the ids that are being computed.
-  void invalidate_content_ids() { change_.set_alteration_sequence(get_next_sequence()); }
+  /// Also covers the ids that are being computed. None is cached before the upgrade is finalized.
+  void invalidate_content_ids() {
+    change_.set_alteration_sequence(is_finalized() ? get_next_sequence() : 0);
+  }
 
   void set_rebuild_progress(const proto::RebuildProgress& progress) {
     *change_.mutable_rebuild_progress() = progress;
@@ -133,15 +126,9 @@ class ChangeDraft {
   absl::flat_hash_map<std::uint64_t, proto::GatewayRevocation> revocations_;
   absl::btree_map<ServerId, proto::ServerRecord> records_;
   absl::btree_map<PartitionId, PartitionRow> rows_;
-  absl::btree_set<ReplicaKey> abandoned_copies_;
   /// Lacks `rows_` until build_change.
   MapDelta delta_;
 };
-
-inline Result<void> check_enabled(const ChangeDraft& draft, Feature feature,
-                                  std::string_view operation) {
-  return check_enabled(draft.get_version(), feature, operation);
-}
 
 /// Fails with kFailedPrecondition until the upgrade is finalized. `operation` begins the message.
 Result<void> check_finalized(const ChangeDraft& draft, std::string_view operation);

@@ -36,18 +36,17 @@ std::string encode_change(const proto::StateChange& change) {
   return bytes;
 }
 
-ClusterVersion get_stated_version(const proto::StateChange& change) {
-  return static_cast<ClusterVersion>(std::max(change.schema_version(), 1U));
+void set_schema(proto::StateChange& change, Release schema) {
+  change.set_schema_version(schema == Release::kPrevious ? 0 : static_cast<std::uint32_t>(schema));
 }
 
-void set_stated_version(proto::StateChange& change, ClusterVersion version) {
-  change.set_schema_version(
-      version == ClusterVersion::kVersion1 ? 0 : static_cast<std::uint32_t>(version));
+Release get_stated_schema(const proto::StateChange& change) {
+  return change.schema_version() == 0 ? Release::kPrevious : Release::kCurrent;
 }
 
-proto::StateChange build_initial_snapshot(std::uint32_t partition_count, ClusterVersion version) {
+proto::StateChange build_initial_snapshot(std::uint32_t partition_count, Release schema) {
   proto::StateChange snapshot;
-  set_stated_version(snapshot, version);
+  set_schema(snapshot, schema);
   snapshot.set_map(encode_map({.epoch = 1, .rows = std::vector<PartitionRow>(partition_count)}));
   return snapshot;
 }
@@ -62,18 +61,11 @@ Result<void> check_not_stale(const std::string& stale_reason) {
                     stale_reason);
 }
 
-proto::RetainedCopyRecord& add_retained_copy(proto::StateChange& change, ReplicaKey copy,
-                                             Epoch leave_epoch) {
+void add_retained_copy(proto::StateChange& change, ReplicaKey copy, Epoch leave_epoch) {
   proto::RetainedCopyRecord& record = *change.add_retained_copies();
   record.set_server_id(copy.server_id);
   record.set_partition_id(copy.partition_id);
   record.set_leave_epoch(leave_epoch);
-  return record;
-}
-
-MemberList ClusterState::get_superseding_servers(ReplicaKey copy) const {
-  const MemberList* server_ids = find_value(superseding_servers_, copy);
-  return server_ids == nullptr ? MemberList() : *server_ids;
 }
 
 void append_field(std::string& message, unsigned field_number, std::string_view content) {
@@ -92,12 +84,12 @@ std::uint32_t count_clones(const proto::VolumeRecord& volume) {
 }
 
 Result<void> ClusterState::apply_change(proto::StateChange change) {
-  if (change.schema_version() > static_cast<std::uint32_t>(kCurrentVersion)) {
+  if (change.schema_version() > static_cast<std::uint32_t>(Release::kCurrent)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the state has schema_version={}, which needs a later release",
                       change.schema_version());
   }
-  version_ = std::max(version_, get_stated_version(change));
+  schema_ = std::max(schema_, get_stated_schema(change));
   sequence_ = std::max(sequence_, change.sequence());
   if (change.has_commit_history()) {
     commits_ = change.commit_history();
@@ -131,7 +123,14 @@ Result<void> ClusterState::apply_change(proto::StateChange change) {
   for (const proto::ServerRecord& server : change.servers()) {
     servers_[static_cast<ServerId>(server.server_id())] = server;
   }
-  apply_copy_records(change);
+  for (const proto::RetainedCopyRecord& record : change.retained_copies()) {
+    const ReplicaKey copy{static_cast<ServerId>(record.server_id()), record.partition_id()};
+    if (record.leave_epoch() == 0) {
+      retained_copies_.erase(copy);
+    } else {
+      retained_copies_[copy] = record.leave_epoch();
+    }
+  }
   if (change.has_rebuild_progress()) {
     rebuild_progress_ = change.rebuild_progress();
   }
@@ -149,32 +148,6 @@ Result<void> ClusterState::apply_change(proto::StateChange change) {
   return change.map_delta().empty() ? Result<void>() : apply_delta(change.map_delta());
 }
 
-void ClusterState::apply_copy_records(const proto::StateChange& change) {
-  for (const proto::RetainedCopyRecord& record : change.retained_copies()) {
-    const ReplicaKey copy{static_cast<ServerId>(record.server_id()), record.partition_id()};
-    if (record.leave_epoch() == 0) {
-      retained_copies_.erase(copy);
-    } else {
-      retained_copies_[copy] = record.leave_epoch();
-    }
-    abandoned_copies_.erase(copy);
-    superseding_servers_.erase(copy);
-    if (record.is_abandoned()) {
-      abandoned_copies_.insert(copy);
-    }
-    for (const std::uint32_t server_id : record.superseding_server_ids()) {
-      superseding_servers_[copy].push_back(server_id);
-    }
-  }
-  for (const proto::SalvageRecord& salvage : change.salvages()) {
-    if (salvage.begin_epoch() == 0) {
-      salvages_.erase(salvage.partition_id());
-    } else {
-      salvages_[salvage.partition_id()] = salvage;
-    }
-  }
-}
-
 void ClusterState::apply_commit(const proto::StateChange& change) {
   if (!change.is_empty_commit()) {
     changed_volume_ids_.clear();
@@ -182,7 +155,7 @@ void ClusterState::apply_commit(const proto::StateChange& change) {
   for (const proto::VolumeRecord& volume : change.volumes()) {
     changed_volume_ids_.push_back(volume.volume_id());
   }
-  if (needs_migration()) {
+  if (!is_finalized()) {
     return;
   }
   std::vector<std::uint64_t> new_disk_ids;
@@ -351,7 +324,7 @@ std::string ClusterState::encode_snapshot() const {
 
 proto::StateChange ClusterState::build_snapshot_without_volumes() const {
   proto::StateChange snapshot = build_checkpoint_base();
-  commands_.write_snapshot(snapshot, !needs_migration());
+  commands_.write_snapshot(snapshot, is_finalized());
   for (const auto& [entry_id, entry] : audit_log_.get_entries()) {
     *snapshot.add_audit_entries() = AuditLog::decode_entry(entry);
   }
@@ -360,7 +333,7 @@ proto::StateChange ClusterState::build_snapshot_without_volumes() const {
 
 proto::StateChange ClusterState::build_checkpoint_base() const {
   proto::StateChange snapshot;
-  set_stated_version(snapshot, version_);
+  set_schema(snapshot, schema_);
   snapshot.set_map(encode_map(get_map()));
   for (proto::GenerationEntry& tombstone : generations_.list_tombstones()) {
     *snapshot.add_tombstones() = std::move(tombstone);
@@ -375,16 +348,10 @@ proto::StateChange ClusterState::build_checkpoint_base() const {
     *snapshot.add_servers() = server;
   }
   for (const auto& [copy, leave_epoch] : retained_copies_) {
-    proto::RetainedCopyRecord& record = add_retained_copy(snapshot, copy, leave_epoch);
-    record.set_is_abandoned(is_abandoned(copy));
-    const MemberList superseding_ids = get_superseding_servers(copy);
-    record.mutable_superseding_server_ids()->Add(superseding_ids.begin(), superseding_ids.end());
-  }
-  for (const auto& [partition_id, salvage] : salvages_) {
-    *snapshot.add_salvages() = salvage;
+    add_retained_copy(snapshot, copy, leave_epoch);
   }
   snapshot.set_sequence(sequence_);
-  if (!needs_migration()) {
+  if (is_finalized()) {
     *snapshot.mutable_commit_history() = commits_;
   }
   snapshot.set_stale_reason(stale_reason_);
@@ -405,9 +372,10 @@ proto::ServerUpdate ClusterState::build_server_update(Epoch known_epoch,
                                                       std::uint64_t known_revision,
                                                       int page_size) const {
   proto::ServerUpdate update;
-  update.set_cluster_version(encode_version(version_));
+  update.set_is_finalized(is_finalized());
   if (!is_mutated("r3_omit_generations")) {
-    *update.mutable_generations() = generations_.build_update(known_revision, page_size);
+    *update.mutable_generations() = generations_.build_update(
+        known_revision, is_finalized() ? page_size : GenerationTable::kWholeTable);
   }
   if (!update.generations().is_partial()) {
     update.set_map_update(history_.encode_update(known_epoch));

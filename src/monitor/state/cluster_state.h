@@ -18,20 +18,20 @@
 #include "placement/map_history.h"
 #include "placement/planner.h"
 #include "protocol/messages/generation_table.h"
-#include "protocol/messages/version_codec.h"
+#include "protocol/release.h"
 
 namespace kobalt {
 
 /// Returns the bytes that represent `change` in the log.
 std::string encode_change(const proto::StateChange& change);
 
-/// Returns version 1 if `change` states none.
-ClusterVersion get_stated_version(const proto::StateChange& change);
-void set_stated_version(proto::StateChange& change, ClusterVersion version);
+/// Makes `change` state its schema, unless that is Release::kPrevious, which has no such field.
+void set_schema(proto::StateChange& change, Release schema);
+Release get_stated_schema(const proto::StateChange& change);
 
 /// Returns the snapshot with which a cluster starts: epoch 1, no servers and empty rows.
 proto::StateChange build_initial_snapshot(std::uint32_t partition_count,
-                                          ClusterVersion version = kCurrentVersion);
+                                          Release schema = Release::kCurrent);
 
 /// Appends a serialized message as a field of another.
 void append_field(std::string& message, unsigned field_number, std::string_view content);
@@ -69,15 +69,10 @@ class ClusterState {
       Epoch known_epoch, std::uint64_t known_revision,
       int page_size = GenerationTable::kDefaultPageSize) const;
 
-  /// The state holds nothing that a program of this version would misread.
-  [[nodiscard]] ClusterVersion get_version() const { return version_; }
-  /// Returns whether the state is that of a stopped cluster of version 1, which has no commit ids.
-  /// Its only possible change is the migration to kMinPeerVersion.
-  [[nodiscard]] bool needs_migration() const { return version_ < kMinPeerVersion; }
-  [[nodiscard]] bool is_enabled(Feature feature) const {
-    return kobalt::is_enabled(get_version(), feature);
-  }
-  [[nodiscard]] bool is_finalized() const { return !needs_migration(); }
+  /// Returns the oldest release that can use this state.
+  [[nodiscard]] Release get_schema() const { return schema_; }
+  /// Until the upgrade is finalized, the state holds no field that Release::kPrevious lacks.
+  [[nodiscard]] bool is_finalized() const { return schema_ == Release::kCurrent; }
 
   [[nodiscard]] const MapHistory& get_history() const { return history_; }
   [[nodiscard]] const ClusterMap& get_map() const { return history_.get_map(); }
@@ -88,9 +83,9 @@ class ClusterState {
   [[nodiscard]] std::uint64_t get_sequence() const { return sequence_; }
   /// Returns the sequence of the last commit that was not empty.
   [[nodiscard]] std::uint64_t get_change_sequence() const {
-    return needs_migration() ? sequence_ : commits_.change_sequence();
+    return is_finalized() ? commits_.change_sequence() : sequence_;
   }
-  /// Empty while the state needs its migration.
+  /// Empty until the upgrade is finalized.
   [[nodiscard]] const proto::CommitHistory& get_commits() const { return commits_; }
   /// Returns the volumes that the last change edited.
   [[nodiscard]] const auto& get_changed_volume_ids() const { return changed_volume_ids_; }
@@ -139,14 +134,6 @@ class ClusterState {
   [[nodiscard]] Epoch get_membership_epoch(ServerId server_id, PartitionId partition_id) const;
   /// Maps each copy whose deletion is unconfirmed to its leave epoch (rule R9).
   [[nodiscard]] const auto& get_retained_copies() const { return retained_copies_; }
-  /// See RetainedCopyRecord. Every abandoned copy is also a retained one.
-  [[nodiscard]] const auto& get_abandoned_copies() const { return abandoned_copies_; }
-  [[nodiscard]] bool is_abandoned(ReplicaKey copy) const {
-    return abandoned_copies_.contains(copy);
-  }
-  [[nodiscard]] MemberList get_superseding_servers(ReplicaKey copy) const;
-  /// Maps partition ids to their unfinished salvages.
-  [[nodiscard]] const auto& get_salvages() const { return salvages_; }
 
   /// Empty unless this state was found to be older than a server's.
   /// Returns a sequence after which no volume has given up `name`.
@@ -160,7 +147,6 @@ class ClusterState {
   [[nodiscard]] std::uint64_t get_alteration_sequence() const { return alteration_sequence_; }
 
  private:
-  void apply_copy_records(const proto::StateChange& change);
   Result<void> install_map(std::string_view encoded_map);
   Result<void> apply_delta(std::string_view encoded_delta);
   void count_members(const PartitionRow& row, int increment);
@@ -171,7 +157,7 @@ class ClusterState {
   void count_volume(const proto::VolumeRecord& volume, int increment);
   void index_volume(const proto::VolumeRecord& volume, bool is_added);
 
-  ClusterVersion version_ = ClusterVersion::kVersion1;
+  Release schema_ = Release::kPrevious;
   MapHistory history_;
   absl::flat_hash_map<ServerId, std::uint32_t> partition_counts_;
   /// Per partition, an epoch since which all of its `replicas` have been members.
@@ -200,9 +186,6 @@ class ClusterState {
   std::vector<VolumeId> changed_volume_ids_;
   absl::btree_map<ServerId, proto::ServerRecord> servers_;
   absl::btree_map<ReplicaKey, Epoch> retained_copies_;
-  absl::btree_set<ReplicaKey> abandoned_copies_;
-  absl::btree_map<ReplicaKey, MemberList> superseding_servers_;
-  absl::btree_map<PartitionId, proto::SalvageRecord> salvages_;
   std::string stale_reason_;
   proto::VolumeLimits default_limits_;
   proto::RebuildProgress rebuild_progress_;
@@ -214,7 +197,6 @@ class ClusterState {
 Result<void> check_not_stale(const std::string& stale_reason);
 
 /// Appends a record to `change`. A `leave_epoch` of 0 erases the copy.
-proto::RetainedCopyRecord& add_retained_copy(proto::StateChange& change, ReplicaKey copy,
-                                             Epoch leave_epoch);
+void add_retained_copy(proto::StateChange& change, ReplicaKey copy, Epoch leave_epoch);
 
 }  // namespace kobalt

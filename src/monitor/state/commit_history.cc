@@ -48,7 +48,7 @@ void append_commit(proto::CommitHistory& history, const proto::StateChange& chan
   }
   history.set_change_sequence(change.sequence());
   history.mutable_new_disk_ids()->Assign(new_disk_ids.begin(), new_disk_ids.end());
-  // A leader on a state of version 1 asks a majority, which the migrating commit must intersect.
+  // A leader on the unfinalized state asks a majority, which the finalizing commit must intersect.
   *history.mutable_previous_sets() = is_first ? change.commit_sets() : history.sets();
   history.mutable_previous_sets()->set_needs_majority(is_first);
   if (change.has_commit_sets()) {

@@ -156,11 +156,8 @@ std::optional<proto::VolumeActivity> ActivityTable::describe_activity(VolumeId v
   volume.set_name(record->name());
   volume.set_holder(record->holder());
   add_rates(*volume.mutable_rates(), samples);
-  const std::uint64_t operation_count = samples.read_count() + samples.write_count();
-  volume.set_mean_latency_nanoseconds(
-      compute_mean(samples.latency_sum_nanoseconds(), operation_count));
-  volume.set_mean_limit_delay_nanoseconds(
-      compute_mean(samples.limit_delay_sum_nanoseconds(), operation_count));
+  volume.set_mean_latency_nanoseconds(compute_mean(samples.latency_sum_nanoseconds(),
+                                                   samples.read_count() + samples.write_count()));
   return volume;
 }
 

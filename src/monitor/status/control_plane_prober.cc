@@ -28,7 +28,7 @@ ControlPlaneProber::ControlPlaneProber(const RpcContext& context,
       monitors_(context, store_context.options.monitor_addresses),
       monitor_timer_(context.loop),
       etcd_timer_(context.loop) {
-  releases_.record_monitor(own_address_, context.version);
+  releases_.record_monitor(own_address_, context.release);
   probe_monitors();
   probe_etcd_member(0);
 }
@@ -46,9 +46,9 @@ void ControlPlaneProber::probe_monitors() {
     // A follower of either release refuses the request, after the connection has been negotiated.
     channel.call_method(kGetUpgradeStatus, {}, RpcChannel::kDefaultSilenceTimeout,
                         [this, &channel](const Result<proto::UpgradeStatus>& /*reply*/) {
-                          const std::optional<ClusterVersion> version = channel.get_peer_version();
-                          releases_.record_monitor(channel.get_address(), version);
-                          count_failure(monitor_failures_[channel.get_address()], !version);
+                          const std::optional<Release> release = channel.get_peer_release();
+                          releases_.record_monitor(channel.get_address(), release);
+                          count_failure(monitor_failures_[channel.get_address()], !release);
                         });
   }
 }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "monitor/status/awaited_members.h"
-
 namespace kobalt {
 namespace {
 
@@ -26,7 +24,6 @@ PartitionSurvey survey_partitions(const ClusterMap& map, const ServerTracker& tr
     const auto can_serve = [&](ServerId server_id) {
       return get_state(server_id) != CopyState::kDown &&
              get_state(server_id) != CopyState::kFailed &&
-             !is_verification_blocked(tracker, row, server_id, partition_id) &&
              !tracker.get_view(server_id).partitions_with_dropped_writes.contains(partition_id);
     };
     if ((!is_replicated || row.is_moving()) && !row.has_quorum(can_serve)) {

@@ -7,8 +7,6 @@
 #include "base/units.h"
 #include "monitor/commit/commit_sets.h"
 #include "monitor/servers/disk_listing.h"
-#include "monitor/status/awaited_members.h"
-#include "monitor/status/findings.h"
 #include "monitor/status/scrub_status.h"
 #include "placement/assignment_statistics.h"
 
@@ -240,7 +238,6 @@ proto::ClusterStatus build_cluster_status(const StatusInputs& inputs) {
     status.set_is_fully_replicated(true);
   }
   add_problems(inputs, status);
-  add_findings(list_awaited_members(inputs.state, inputs.tracker), Severity::kDegraded, status);
   status.mutable_problems()->Add(placement_problems.begin(), placement_problems.end());
   if (disks.balancing_server_count > 0) {
     status.add_problems(

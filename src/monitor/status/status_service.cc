@@ -150,27 +150,11 @@ proto::ClusterStatus StatusService::build_status(std::uint64_t check_round) {
                                             kSpaceAlarmPercent))}},
                  Severity::kNotice, status);
   }
-  std::vector<proto::Finding> maintenance_findings;
-  for (const ServerId server_id : add_servers_in_maintenance({})) {
-    maintenance_findings.push_back(make_finding(
-        "maintenance", fmt::format("server {}", server_id),
-        fmt::format("is not rebuilt until `kobalt server maintenance off {}`", server_id)));
-  }
-  add_findings(maintenance_findings, Severity::kNotice, status);
   holders_.add_to_status(status);
   add_findings(links_.get_diagnosis().findings, Severity::kDegraded, status);
   control_plane_.add_to_status(status);
   was_healthy_ = status.health() == proto::HEALTH_OK;
   return status;
-}
-
-ServerIdSet StatusService::add_servers_in_maintenance(ServerIdSet server_ids) const {
-  for (const auto& [server_id, entry] : sources_.state.get_map().servers) {
-    if (sources_.state.get_servers().at(server_id).is_in_maintenance()) {
-      server_ids.insert(server_id);
-    }
-  }
-  return server_ids;
 }
 
 ServerIdSet StatusService::find_impaired_servers(Duration request_time) const {
@@ -216,16 +200,6 @@ proto::CheckStopReply StatusService::check_stop(const ServerIdSet& server_ids,
                       "until the disk has returned or has been rebuilt",
                       server_id));
     }
-  }
-  if (const ServerIdSet stopped_ids = add_servers_in_maintenance(server_ids);
-      stopped_ids != server_ids && reply.stalling_partition_count() == 0 &&
-      (count_stalling_partitions(map, sources_.tracker, server_ids,
-                                 add_servers_in_maintenance(find_impaired_servers(request_time))) >
-           0 ||
-       !sources_.quorum.is_reachable(
-           [&](ServerId server_id) { return stopped_ids.contains(server_id); }))) {
-    reply.set_objection(
-        "other servers are in maintenance, and the cluster cannot serve without both groups");
   }
   const proto::ClusterStatus status = build_status(0);
   for (const proto::Finding& finding : status.findings()) {

@@ -63,7 +63,6 @@ class StatusService {
   [[nodiscard]] bool awaits_catch_up(const ServerIdSet& server_ids, Duration request_time) const;
 
  private:
-  [[nodiscard]] ServerIdSet add_servers_in_maintenance(ServerIdSet server_ids) const;
   /// Returns the servers with a network finding, or with a used disk that has completed no
   /// operation after `request_time`.
   [[nodiscard]] ServerIdSet find_impaired_servers(Duration request_time) const;

@@ -8,15 +8,14 @@
 namespace kobalt {
 
 void finalize_upgrade(ChangeDraft& draft) {
-  KOBALT_CHECK(draft.get_version() < kCurrentVersion);
+  KOBALT_CHECK(!draft.is_finalized());
   spdlog::info("finalizing the upgrade at sequence={}", draft.get_next_sequence());
-  draft.raise_version(kCurrentVersion);
-  draft.log_action({"cluster.finalize-upgrade", "cluster"});
+  draft.mark_finalized();
 }
 
-Result<void> check_server_version(ClusterVersion cluster_version, ClusterVersion server_version,
-                                  ErrorCode code) {
-  if (server_version < cluster_version && !is_mutated("upgrade_admit_outdated_server")) {
+Result<void> check_server_release(bool is_finalized, Release release, ErrorCode code) {
+  if (is_finalized && release == Release::kPrevious &&
+      !is_mutated("upgrade_admit_outdated_server")) {
     return make_error(code,
                       "the cluster's upgrade is finalized, and this server runs the previous "
                       "release; install the current release");
@@ -24,8 +23,8 @@ Result<void> check_server_version(ClusterVersion cluster_version, ClusterVersion
   return {};
 }
 
-Result<void> check_registering_version(const ChangeDraft& draft) {
-  return check_server_version(draft.get_version(), draft.get_caller().version,
+Result<void> check_registering_release(const ChangeDraft& draft) {
+  return check_server_release(draft.is_finalized(), draft.get_caller().release,
                               ErrorCode::kFailedPrecondition);
 }
 

@@ -5,16 +5,15 @@
 
 namespace kobalt {
 
-/// Makes `draft` the one commit that raises the version. Requires a draft of a lower one.
+/// Makes `draft` the one commit that raises the schema version. Requires an unfinalized draft.
 void finalize_upgrade(ChangeDraft& draft);
 
-/// Fails with `code` if `server_version` is below `cluster_version`. Such a server
+/// Fails with `code` if the upgrade is finalized and a server runs Release::kPrevious. That release
 /// exits on kFailedPrecondition while it registers, before it changes a disk, and on kConflict in
 /// reply to a heartbeat.
-Result<void> check_server_version(ClusterVersion cluster_version, ClusterVersion server_version,
-                                  ErrorCode code);
+Result<void> check_server_release(bool is_finalized, Release release, ErrorCode code);
 
 /// The same for the server whose registration edits `draft`.
-Result<void> check_registering_version(const ChangeDraft& draft);
+Result<void> check_registering_release(const ChangeDraft& draft);
 
 }  // namespace kobalt

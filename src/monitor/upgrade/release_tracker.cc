@@ -10,9 +10,6 @@
 namespace kobalt {
 namespace {
 
-/// A gateway that has not polled for this long is down.
-constexpr Duration kGatewayTimeout = std::chrono::seconds(5);
-
 std::string format_processes(const google::protobuf::RepeatedPtrField<std::string>& names) {
   constexpr int kMaxListedCount = 10;
   const int listed_count = std::min(names.size(), kMaxListedCount);
@@ -36,10 +33,9 @@ ReleaseTracker::ReleaseTracker(const ClusterState& state, const ServerTracker& s
   }
 }
 
-void ReleaseTracker::record_monitor(const std::string& address,
-                                    std::optional<ClusterVersion> version) {
+void ReleaseTracker::record_monitor(const std::string& address, std::optional<Release> release) {
   Process& monitor = monitors_[address];
-  monitor = {version ? version : monitor.version, version.has_value()};
+  monitor = {release ? release : monitor.release, release.has_value()};
 }
 
 template <typename Visitor>
@@ -48,23 +44,11 @@ void ReleaseTracker::visit_processes(Visitor visit) const {
     visit("monitor", address, monitor);
   }
   for (const auto& [server_id, entry] : state_.get_map().servers) {
-    const ClusterVersion* version = find_value(server_versions_, server_id);
+    const Release* release = find_value(server_releases_, server_id);
     const Process server =
-        version == nullptr ? Process() : Process{*version, servers_.is_up(server_id)};
+        release == nullptr ? Process() : Process{*release, servers_.is_up(server_id)};
     if (server.is_up || !state_.get_servers().at(server_id).is_replaced()) {
       visit("server", server_id, server);
-    }
-  }
-  const auto& volume_counts = state_.get_catalog_totals().gateway_volume_counts;
-  for (const auto& [name, poll] : gateways_) {
-    const bool is_up = servers_.get_running_time() - poll.running_time < kGatewayTimeout;
-    if (is_up || volume_counts.contains(name)) {
-      visit("gateway", name, Process{poll.version, is_up});
-    }
-  }
-  for (const auto& [name, volume_count] : volume_counts) {
-    if (!gateways_.contains(name)) {
-      visit("gateway", name, Process());
     }
   }
 }
@@ -72,13 +56,13 @@ void ReleaseTracker::visit_processes(Visitor visit) const {
 bool ReleaseTracker::is_every_process_upgraded() const {
   bool is_upgraded = true;
   visit_processes([&](const char* /*role*/, const auto& /*id*/, const Process& process) {
-    is_upgraded &= process.version == kCurrentVersion;
+    is_upgraded &= process.release == Release::kCurrent;
   });
   return is_upgraded;
 }
 
 bool ReleaseTracker::advance_delay() {
-  if (state_.get_version() == kCurrentVersion) {
+  if (state_.is_finalized()) {
     return false;
   }
   const Duration now = servers_.get_running_time();
@@ -90,15 +74,14 @@ bool ReleaseTracker::advance_delay() {
 
 proto::UpgradeStatus ReleaseTracker::build_status() const {
   proto::UpgradeStatus status;
-  status.set_cluster_version(encode_version(state_.get_version()));
-  status.set_is_finalized(state_.get_version() == kCurrentVersion);
+  status.set_is_finalized(state_.is_finalized());
   if (status.is_finalized()) {
     return status;
   }
   visit_processes([&](const char* role, const auto& id, const Process& process) {
     if (!process.is_up) {
       status.add_down_processes(fmt::format("{} {}", role, id));
-    } else if (process.version != kCurrentVersion) {
+    } else if (process.release != Release::kCurrent) {
       status.add_outdated_processes(fmt::format("{} {}", role, id));
     }
   });
@@ -111,16 +94,11 @@ proto::UpgradeStatus ReleaseTracker::build_status() const {
 
 Result<void> ReleaseTracker::check_request(const proto::FinalizeUpgradeRequest& request) const {
   const proto::UpgradeStatus status = build_status();
-  const bool has_only_outdated_gateways =
-      std::ranges::all_of(status.outdated_processes(),
-                          [](const std::string& name) { return name.starts_with("gateway "); });
-  if (!status.outdated_processes().empty() &&
-      !(has_only_outdated_gateways && request.ignores_down_processes()) &&
-      !is_mutated("upgrade_finalize_mixed_cluster")) {
-    return make_error(ErrorCode::kFailedPrecondition, "the previous release still runs on {}; {}",
-                      format_processes(status.outdated_processes()),
-                      has_only_outdated_gateways ? "upgrade the gateways first, or pass --force"
-                                                 : "upgrade every monitor and server first");
+  if (!status.outdated_processes().empty() && !is_mutated("upgrade_finalize_mixed_cluster")) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the previous release still runs on {}; upgrade every monitor and server first",
+        format_processes(status.outdated_processes()));
   }
   if (!status.down_processes().empty() && !request.ignores_down_processes()) {
     return make_error(ErrorCode::kFailedPrecondition,

@@ -8,27 +8,21 @@
 
 #include "monitor/servers/server_tracker.h"
 #include "protocol/messages/upgrade.pb.h"
-#include "protocol/versions.h"
+#include "protocol/release.h"
 
 namespace kobalt {
 
-/// Knows which release each monitor, server and gateway runs, and decides when the upgrade may be
-/// finalized. It exists only in the leader's memory, so a new leader restarts the delay. Free of
-/// I/O.
+/// Knows which release each monitor and server runs, and decides when the upgrade may be finalized.
+/// It exists only in the leader's memory, so a new leader restarts the delay. Free of I/O.
 class ReleaseTracker {
  public:
   /// The references outlive this object.
   ReleaseTracker(const ClusterState& state, const ServerTracker& servers,
                  const MonitorOptions& options);
 
-  void record_server(ServerId server_id, ClusterVersion version) {
-    server_versions_[server_id] = version;
-  }
-  void record_gateway(const std::string& name, ClusterVersion version) {
-    gateways_[name] = {version, servers_.get_running_time()};
-  }
-  /// `version` is empty if the monitor did not answer.
-  void record_monitor(const std::string& address, std::optional<ClusterVersion> version);
+  void record_server(ServerId server_id, Release release) { server_releases_[server_id] = release; }
+  /// `release` is empty if the monitor did not answer.
+  void record_monitor(const std::string& address, std::optional<Release> release);
 
   /// Returns whether the automatic finalization is due. Call it periodically. The delay restarts
   /// while a process was last seen with the previous release, or not at all. One that is merely
@@ -42,17 +36,11 @@ class ReleaseTracker {
  private:
   struct Process {
     /// The last one seen.
-    std::optional<ClusterVersion> version;
+    std::optional<Release> release;
     bool is_up = false;
   };
 
-  struct GatewayPoll {
-    ClusterVersion version = kCurrentVersion;
-    Duration running_time{};
-  };
-
-  /// Calls `visit(role, id, process)` for each monitor, each server that is up or not replaced, and
-  /// each gateway that is up or holds a volume.
+  /// Calls `visit(role, id, process)` for each monitor, and each server that is up or not replaced.
   template <typename Visitor>
   void visit_processes(Visitor visit) const;
   [[nodiscard]] bool is_every_process_upgraded() const;
@@ -61,8 +49,7 @@ class ReleaseTracker {
   const ServerTracker& servers_;
   Duration delay_;
   absl::btree_map<std::string, Process> monitors_;
-  absl::flat_hash_map<ServerId, ClusterVersion> server_versions_;
-  absl::btree_map<std::string, GatewayPoll> gateways_;
+  absl::flat_hash_map<ServerId, Release> server_releases_;
   /// A reading of the ServerTracker's running time.
   Duration finalization_time_;
 };

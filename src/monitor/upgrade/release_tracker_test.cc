@@ -15,13 +15,13 @@ using testing::HasSubstr;
 class ReleaseTrackerTest : public MonitorFixture {
  protected:
   ReleaseTrackerTest() {
-    log_content = encode_change(build_initial_snapshot(1, kMinPeerVersion));
+    log_content = encode_change(build_initial_snapshot(1, Release::kPrevious));
     state = load_state(log_content).value();
     add_servers(3);
     for (ServerId server_id = 1; server_id <= 3; ++server_id) {
-      releases.record_server(server_id, kCurrentVersion);
+      releases.record_server(server_id, Release::kCurrent);
     }
-    releases.record_monitor("follower:1", kCurrentVersion);
+    releases.record_monitor("follower:1", Release::kCurrent);
     advance_time(1s);
   }
 
@@ -43,10 +43,10 @@ class ReleaseTrackerTest : public MonitorFixture {
 };
 
 TEST_F(ReleaseTrackerTest, CountsTheDelayFromTheLastUpgrade) {
-  releases.record_server(2, kMinPeerVersion);
+  releases.record_server(2, Release::kPrevious);
   EXPECT_FALSE(pass_time(100s));
   EXPECT_FALSE(releases.build_status().has_remaining_seconds());
-  releases.record_server(2, kCurrentVersion);
+  releases.record_server(2, Release::kCurrent);
   EXPECT_FALSE(pass_time(59s));
   EXPECT_EQ(releases.build_status().remaining_seconds(), 1);
   EXPECT_TRUE(pass_time(1s));
@@ -59,7 +59,7 @@ TEST_F(ReleaseTrackerTest, PostponesFinalizationWhileUpgradedServerIsDown) {
 }
 
 TEST_F(ReleaseTrackerTest, IgnoresReplacedServerOnlyWhileItIsDown) {
-  releases.record_server(2, kMinPeerVersion);
+  releases.record_server(2, Release::kPrevious);
   commit_edit([](ChangeDraft& draft) { draft.edit_record(2).set_is_replaced(true); });
   EXPECT_THAT(get_refusal(true), HasSubstr("still runs on server 2"));
   advance_time(10s, {2});
@@ -67,7 +67,7 @@ TEST_F(ReleaseTrackerTest, IgnoresReplacedServerOnlyWhileItIsDown) {
 }
 
 TEST_F(ReleaseTrackerTest, OverridesOnlyProcessesThatAreDown) {
-  releases.record_monitor("follower:1", kMinPeerVersion);
+  releases.record_monitor("follower:1", Release::kPrevious);
   EXPECT_THAT(get_refusal(true), HasSubstr("still runs on monitor follower:1"));
   releases.record_monitor("follower:1", std::nullopt);
   EXPECT_THAT(get_refusal(false), HasSubstr("monitor follower:1"));
@@ -76,24 +76,13 @@ TEST_F(ReleaseTrackerTest, OverridesOnlyProcessesThatAreDown) {
   EXPECT_THAT(get_refusal(true), HasSubstr("1 of 3 are up"));
 }
 
-TEST_F(ReleaseTrackerTest, WaitsForOutdatedGatewayUnlessForced) {
-  EXPECT_FALSE(pass_time(58s));
-  releases.record_gateway("hypervisor", kMinPeerVersion);
-  EXPECT_FALSE(pass_time(2s));
-  EXPECT_THAT(get_refusal(false), HasSubstr("still runs on gateway hypervisor"));
-  EXPECT_EQ(get_refusal(true), "");
-  // It holds no volume, so it no longer counts once it has stopped.
-  advance_time(10s);
-  EXPECT_EQ(get_refusal(false), "");
-}
-
 TEST_F(ReleaseTrackerTest, KeepsTheSchemaVersionInLogAndSnapshot) {
-  EXPECT_EQ(state.build_snapshot().schema_version(), 2);
-  EXPECT_FALSE(check_enabled(ChangeDraft(state), Feature::kStoredRows, "the operation"));
+  EXPECT_EQ(state.build_snapshot().schema_version(), 0);
+  EXPECT_FALSE(check_finalized(ChangeDraft(state), "the operation"));
   commit_edit(finalize_upgrade);
-  EXPECT_TRUE(check_enabled(ChangeDraft(state), Feature::kStoredRows, "the operation"));
-  EXPECT_TRUE(load_state(log_content)->is_enabled(Feature::kStoredRows));
-  EXPECT_TRUE(load_state(state.encode_snapshot())->is_enabled(Feature::kStoredRows));
+  EXPECT_TRUE(check_finalized(ChangeDraft(state), "the operation"));
+  EXPECT_TRUE(load_state(log_content)->is_finalized());
+  EXPECT_TRUE(load_state(state.encode_snapshot())->is_finalized());
   EXPECT_FALSE(pass_time(100s));
 }
 

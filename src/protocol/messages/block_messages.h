@@ -58,7 +58,7 @@ struct BlockRequest {
 struct BlockReply {
   DiskPosition position;
   ChunkFragment fragment;
-  /// The server's monotonic clock.
+  /// The server's monotonic clock. Absent on a connection of Release::kPrevious.
   std::optional<TimePoint> server_clock;
 };
 

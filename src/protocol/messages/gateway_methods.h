@@ -38,15 +38,6 @@ inline constexpr Method<proto::CallGatewayRequest, proto::GatewayCommandResult> 
 /// Writes to the audit log that the caller has sent a command directly to a gateway.
 inline constexpr Method<proto::CallGatewayRequest, proto::Empty> kLogGatewayCommand{179};
 inline constexpr Method<proto::Empty, proto::GatewayList> kListGateways{135};
-/// Stores the record of a snapshot's attachment, or returns the stored one to a gateway that
-/// resumes it. That fails with kFenced if there is none, and otherwise as kOpenExport does. Fails
-/// with kUnsupported until the upgrade is finalized.
-inline constexpr Method<proto::SnapshotAttachmentRequest, proto::AttachmentRecord>
-    kOpenSnapshotExport{137};
-/// Erases the sender's record, if there is one.
-inline constexpr Method<proto::SnapshotAttachmentRequest, proto::Empty> kCloseSnapshotExport{138};
-/// Returns a page of the records with the sender's name.
-inline constexpr Method<proto::ListAttachmentsRequest, proto::AttachmentList> kListAttachments{139};
 
 /// A Unix socket path has at most 107 bytes, and a gateway's socket names need 22 of them.
 inline constexpr std::size_t kMaxGatewayDirectoryBytes = 85;

@@ -25,11 +25,6 @@ Generation GenerationTable::get_exclusive_generation(VolumeId volume_id) const {
   return iterator == generations_.end() ? 0 : iterator->second.exclusive;
 }
 
-std::uint64_t GenerationTable::get_volume_revision(VolumeId volume_id) const {
-  const auto* entry = find_entry(volume_id);
-  return entry == nullptr ? 0 : entry->second.revision;
-}
-
 bool GenerationTable::is_deleted(VolumeId volume_id) const {
   return !generations_.contains(volume_id) && find_entry(volume_id) != nullptr;
 }

@@ -34,8 +34,6 @@ class GenerationTable {
   /// Like get_generation, but disregards the attachments of handovers.
   [[nodiscard]] Generation get_exclusive_generation(VolumeId volume_id) const;
   [[nodiscard]] bool is_deleted(VolumeId volume_id) const;
-  /// Returns the revision that last changed the volume's entry, or 0 if it has none.
-  [[nodiscard]] std::uint64_t get_volume_revision(VolumeId volume_id) const;
 
   /// Returns an empty map of revision 0 for most volumes. Valid until the table changes.
   [[nodiscard]] const LayerMap& get_layer_map(VolumeId volume_id) const;

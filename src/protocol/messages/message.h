@@ -20,6 +20,7 @@ struct Message {
   /// Blocks, covered by the checksums in `metadata`. Aligned as by Buffer::allocate on receipt.
   Buffer data;
   /// Set in a received reply: the time from the request's arrival at the listener to its reply.
+  /// Zero on a connection of Release::kPrevious.
   Duration server_time{};
 };
 

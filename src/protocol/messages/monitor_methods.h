@@ -30,8 +30,6 @@ inline constexpr Method<proto::DeleteVolumeRequest, proto::Empty> kDeleteVolume{
 inline constexpr Method<proto::AttachVolumeRequest, proto::AttachVolumeReply> kAttachVolume{124};
 inline constexpr Method<proto::DetachVolumeRequest, proto::Empty> kDetachVolume{125};
 inline constexpr Method<proto::RenewLeasesRequest, proto::RenewLeasesReply> kRenewLeases{126};
-/// Needs no commit quorum.
-inline constexpr Method<proto::SnapshotWaitReport, proto::Empty> kReportSnapshotWait{149};
 
 /// Makes the client the standby of the volume, or its holder if it has none. It attaches nothing.
 inline constexpr Method<proto::SharingRequest, proto::VolumeInfo> kJoinVolume{127};
@@ -59,9 +57,6 @@ inline constexpr Method<proto::SetMembershipRequest, proto::Empty> kSetMembershi
 inline constexpr Method<proto::SetMaintenanceRequest, proto::Empty> kSetMaintenance{143};
 inline constexpr Method<proto::CheckStopRequest, proto::CheckStopReply> kCheckStop{144};
 inline constexpr Method<proto::AcceptLossRequest, proto::AcceptLossReply> kAcceptLoss{145};
-inline constexpr Method<proto::AbandonedCopiesRequest, proto::AbandonedCopiesReply>
-    kListAbandonedCopies{155};
-inline constexpr Method<proto::AbandonedCopiesRequest, proto::Empty> kDeleteAbandonedCopies{156};
 inline constexpr Method<proto::RecoverClusterRequest, proto::RecoverClusterReply> kRecoverCluster{
     159};
 

@@ -20,13 +20,4 @@ inline constexpr Method<proto::ClearQuarantineRequest, proto::Empty> kClearQuara
 /// Acknowledged writes may be lost. Has no effect unless the server reports them as INDEX_LOST.
 inline constexpr Method<proto::AcceptLostSlotsRequest, proto::Empty> kAcceptLostSlots{39};
 
-inline constexpr std::uint16_t kAbandonedBlocksPerRequest = 256;
-
-/// Both read the copy of a partition that the server has left. They fail with kFailedPrecondition
-/// if it may be on a disk that is not open.
-inline constexpr Method<proto::ListAbandonedChunksRequest, proto::ListAbandonedChunksReply>
-    kListAbandonedChunks{65};
-inline constexpr Method<proto::ReadAbandonedBlocksRequest, proto::ReadAbandonedBlocksReply>
-    kReadAbandonedBlocks{66};
-
 }  // namespace kobalt

@@ -41,5 +41,6 @@ inline constexpr Method<proto::StageUpdateRequest, proto::StageUpdateReply> kSta
 inline constexpr Method<proto::ActivateEpochRequest, proto::Empty> kActivateEpoch{21};
 
 inline constexpr std::uint64_t kArchivePieceBytes = 1 << 20;
+inline constexpr Method<proto::AppendArchiveRequest, proto::Empty> kAppendArchive{22};
 
 }  // namespace kobalt

@@ -38,9 +38,10 @@ void ConnectionProbe::start_attempt() {
 }
 
 void ConnectionProbe::handle_frame(Frame& frame) {
-  if (complete_negotiation(context_, *stream_, frame)) {
-    timer_.start(kGraceIntervalCount * get_keepalive_interval(listener_role_),
-                 [this] { std::exchange(handler_, nullptr)(std::move(stream_)); });
+  if (complete_negotiation(*stream_, frame)) {
+    timer_.start(
+        kGraceIntervalCount * get_keepalive_interval(listener_role_, stream_->get_release()),
+        [this] { std::exchange(handler_, nullptr)(std::move(stream_)); });
   }
 }
 

@@ -39,8 +39,8 @@ Result<void> validate_message_size(std::size_t metadata_bytes, std::size_t data_
 }
 
 EncodedFrameHeader encode_frame_header(const FrameHeader& header, const Message& message,
-                                       ClusterVersion version) {
-  const bool is_extended = version > ClusterVersion::kVersion1;
+                                       Release release) {
+  const bool is_extended = release == Release::kCurrent;
   EncodedFrameHeader encoded(is_extended ? kExtendedHeaderBytes : kBasicHeaderBytes);
   SpanWriter writer{std::span(encoded).subspan(kChecksumBytes)};
   writer.write_fixed<std::uint16_t>(static_cast<std::uint16_t>(header.type) |

@@ -11,7 +11,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "protocol/messages/message.h"
-#include "protocol/versions.h"
+#include "protocol/release.h"
 
 namespace kobalt {
 
@@ -31,7 +31,7 @@ struct FrameHeader {
   /// Chosen by the client, and repeated in the reply.
   std::uint64_t request_id = 0;
   /// The timeout of a request, or the time that a reply took. It is sent in whole microseconds, up
-  /// to 71 minutes, and only in the extended header. Zero means unknown.
+  /// to 71 minutes, and only in the header of Release::kCurrent. Zero means unknown.
   Duration duration{};
 };
 
@@ -53,7 +53,7 @@ struct PartialFrame {
   bool is_verified = false;
 };
 
-/// The header of version 1, which a connection uses until it has been negotiated.
+/// The header of Release::kPrevious, which a connection uses until it has been negotiated.
 inline constexpr std::size_t kBasicHeaderBytes = 24;
 /// Adds the duration, and a checksum that is verified before the frame's sizes are used.
 inline constexpr std::size_t kExtendedHeaderBytes = 32;
@@ -65,7 +65,7 @@ using EncodedFrameHeader = absl::InlinedVector<std::byte, kExtendedHeaderBytes>;
 Result<void> validate_message_size(std::size_t metadata_bytes, std::size_t data_bytes);
 
 EncodedFrameHeader encode_frame_header(const FrameHeader& header, const Message& message,
-                                       ClusterVersion version);
+                                       Release release);
 
 /// Moves bytes from the front of `input` to `destination`, of which `filled_bytes` are filled.
 /// Returns whether `destination` is full.

@@ -24,7 +24,7 @@ FrameStream::FrameStream(const RpcContext& context, std::unique_ptr<Stream> stre
 }
 
 void FrameStream::send_frame(const FrameHeader& header, Message message) {
-  stream_->send_bytes(encode_frame_header(header, message, version_));
+  stream_->send_bytes(encode_frame_header(header, message, release_));
   if (!message.metadata.empty()) {
     stream_->send_bytes(message.metadata);
   }

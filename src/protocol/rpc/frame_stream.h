@@ -40,8 +40,8 @@ class FrameStream final : private StreamHandler {
   void discard_partial_frame() { decoder_.discard_partial_frame(); }
 
   /// Selects the header of the frames that are sent from now on.
-  void set_version(ClusterVersion version) { version_ = version; }
-  [[nodiscard]] ClusterVersion get_version() const { return version_; }
+  void set_release(Release release) { release_ = release; }
+  [[nodiscard]] Release get_release() const { return release_; }
 
   /// No frame is delivered while paused.
   void set_receive_paused(bool is_paused);
@@ -73,7 +73,7 @@ class FrameStream final : private StreamHandler {
   std::unique_ptr<Stream> stream_;
   FrameHandler* handler_;
   State state_ = State::kAwaitingHandshake;
-  ClusterVersion version_ = ClusterVersion::kVersion1;
+  Release release_ = Release::kPrevious;
   bool is_paused_ = false;
   bool is_overloaded_ = false;
   /// The requests delivered from the bytes that were received last.

@@ -11,10 +11,10 @@ namespace kobalt {
 namespace {
 
 std::string encode_frame(std::string_view metadata, std::string_view data,
-                         ClusterVersion version = kCurrentVersion) {
+                         Release release = Release::kCurrent) {
   const Message message{to_byte_span(metadata), Buffer::copy_from(to_byte_span(data))};
   const EncodedFrameHeader header =
-      encode_frame_header({FrameType::kRequest, 7, 9}, message, version);
+      encode_frame_header({FrameType::kRequest, 7, 9}, message, release);
   return std::string(to_string_view(header)).append(metadata).append(data);
 }
 
@@ -45,7 +45,7 @@ TEST(FrameTest, ReassemblesFramesFromPiecesOfAnySize) {
     const std::string metadata = generate_text(random, generate_size());
     const std::string data = generate_text(random, generate_size());
     const std::string encoded =
-        encode_frame(metadata, data, index < 250 ? ClusterVersion::kVersion1 : kCurrentVersion);
+        encode_frame(metadata, data, index < 250 ? Release::kPrevious : Release::kCurrent);
     Frame frame;
     for (ByteSpan remaining = to_byte_span(encoded); !remaining.empty();) {
       ByteSpan piece = remaining.first(std::min(remaining.size(), generate_size() + 1));
@@ -61,7 +61,7 @@ TEST(FrameTest, ReassemblesFramesFromPiecesOfAnySize) {
 }
 
 TEST(FrameTest, NeverDeliversFrameWithFlippedBitInHeaderOrMetadata) {
-  const std::string original = encode_frame("metadata", "", ClusterVersion::kVersion1);
+  const std::string original = encode_frame("metadata", "", Release::kPrevious);
   for (std::size_t bit_index = 0; bit_index < 8 * original.size(); ++bit_index) {
     std::string encoded = original + original;
     encoded[bit_index / 8] = static_cast<char>(encoded[bit_index / 8] ^ (1 << (bit_index % 8)));
@@ -88,7 +88,7 @@ TEST(FrameTest, RefusesCorruptedExtendedHeaderWithoutAwaitingTheBody) {
 
 TEST(FrameTest, RefusesOversizedFrameByItsHeader) {
   const auto header =
-      encode_frame_header({}, {{}, Buffer::allocate(kMaxDataBytes + 1)}, kCurrentVersion);
+      encode_frame_header({}, {{}, Buffer::allocate(kMaxDataBytes + 1)}, Release::kCurrent);
   ByteSpan input = header;
   Frame frame;
   EXPECT_FALSE(FrameDecoder().decode_frame(input, frame));

@@ -13,7 +13,7 @@ InboundConnection::InboundConnection(const RpcContext& context, Owner& owner,
                                      std::uint64_t connection_id, std::unique_ptr<Stream> stream)
     : context_(context),
       owner_(owner),
-      caller_{.version = ClusterVersion::kVersion1, .connection_id = connection_id},
+      caller_{.release = Release::kPrevious, .connection_id = connection_id},
       is_authenticated_(context.authenticator == nullptr),
       close_timer_(context.loop) {
   if (!is_authenticated_) {
@@ -89,7 +89,7 @@ void InboundConnection::handle_frame(Frame& frame) {
     return;
   }
   KOBALT_CHECK(is_authenticated_);
-  if (frame.header.code == kNegotiate.id && caller_.version == ClusterVersion::kVersion1 &&
+  if (frame.header.code == kNegotiate.id && caller_.release < context_.release &&
       !has_received_request_) {
     answer_negotiation(frame);
     return;
@@ -137,12 +137,12 @@ void InboundConnection::answer_negotiation(const Frame& request) {
   if (admission_) {
     admission_->release_request(admission_->admit_request(request).value_or(0));
   }
-  const PeerDescription peer = decode_negotiation(context_.version, request.message);
-  caller_.version = peer.version;
+  const PeerDescription peer = decode_negotiation(request.message);
+  caller_.release = peer.release;
   process_id_ = peer.process_id;
-  stream_->set_version(peer.version);
+  stream_->set_release(peer.release);
   send_frame({FrameType::kReply, 0, request.header.request_id},
-             {to_byte_span(encode_negotiation(context_.version, context_.process_id))});
+             {to_byte_span(encode_negotiation(context_.process_id))});
 }
 
 void InboundConnection::activate_keepalives() {

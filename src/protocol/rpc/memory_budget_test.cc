@@ -8,7 +8,6 @@
 #include "protocol/messages/block_messages.h"
 #include "protocol/messages/server_methods.h"
 #include "protocol/messages/upgrade_methods.h"
-#include "protocol/rpc/negotiation.h"
 #include "protocol/rpc/test_support.h"
 #include "sim/test_support.h"
 
@@ -137,8 +136,7 @@ TEST_F(MemoryBudgetTest, ReleasesMemoryOfNegotiationThatArrivedInPieces) {
   } counter;
   FrameStream stream(context, context.network.connect("server:1"), counter);
   stream.send_frame({FrameType::kRequest, kNegotiate.id, 1},
-                    {to_byte_span(encode_negotiation(kCurrentVersion, 0)),
-                     Buffer::allocate_zeroed(kMaxDataBytes)});
+                    {{}, Buffer::allocate_zeroed(kMaxDataBytes)});
   ASSERT_TRUE(scheduler.run_until([&] { return budget->get_used_bytes() > kMaxDataBytes; }));
   ASSERT_TRUE(scheduler.run_until([&] { return counter.reply_count == 1; }));
   EXPECT_EQ(budget->get_used_bytes(), 0);

@@ -97,7 +97,7 @@ void MonitorChannel::handle_attempt(CallId call_id, std::size_t monitor_index,
                                     Result<Message> reply) {
   const RpcChannel& channel = *channels_[monitor_index];
   if (ignores_outdated_monitors_ &&
-      channel.get_peer_version().value_or(context_.version) < context_.version) {
+      channel.get_peer_release().value_or(context_.release) < context_.release) {
     reply =
         make_error(ErrorCode::kUnavailable, "{} runs the previous release", channel.get_address());
   }

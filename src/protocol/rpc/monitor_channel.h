@@ -55,7 +55,7 @@ class MonitorChannel {
   /// channel reads, and whose error ends the call. It tells whether the caller still waits.
   void set_command_guard(CommandGuard guard) { command_guard_ = std::move(guard); }
 
-  /// From now on, a monitor of an earlier version counts as unavailable, whatever it replies.
+  /// From now on, a monitor of Release::kPrevious counts as unavailable, whatever it replies.
   void ignore_outdated_monitors() { ignores_outdated_monitors_ = true; }
 
  private:

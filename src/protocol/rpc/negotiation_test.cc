@@ -11,9 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// No method of version 2 has this id.
-constexpr Method<proto::Empty, proto::Empty> kNewMethod{1000};
-
 class NegotiationTest : public RpcTest {
  protected:
   static void serve_method(TestServer& server, MethodId method_id,
@@ -24,49 +21,43 @@ class NegotiationTest : public RpcTest {
   }
 
   TestServer current{scheduler, network, "current"};
-  TestServer previous{scheduler, network, "previous", kTestClusterId, kMinPeerVersion};
+  TestServer previous{scheduler, network, "previous", kTestClusterId, Release::kPrevious};
 };
 
 TEST_F(NegotiationTest, GivesBothEndsTheOlderReleaseBeforeTheFirstRequest) {
-  for (const ClusterVersion caller_version : {kMinPeerVersion, kCurrentVersion}) {
-    context.version = caller_version;
+  for (const Release caller_release : {Release::kPrevious, Release::kCurrent}) {
+    context.release = caller_release;
     RpcChannel to_current(context, "current:1");
     RpcChannel to_previous(context, "previous:1");
     for (RpcChannel* channel : {&to_current, &to_previous}) {
-      EXPECT_EQ(channel->get_peer_version(), std::nullopt);
+      EXPECT_EQ(channel->get_peer_release(), std::nullopt);
       channel->call_method(kHoldMethod, {}, 1h, [](const auto& /*reply*/) {});
     }
     scheduler.run_for(1s);
-    EXPECT_EQ(to_current.get_peer_version(), caller_version);
-    EXPECT_EQ(current.held_responders.back().get_caller().version, caller_version);
-    EXPECT_EQ(to_previous.get_peer_version(), kMinPeerVersion);
-    EXPECT_EQ(previous.held_responders.back().get_caller().version, kMinPeerVersion);
+    EXPECT_EQ(to_current.get_peer_release(), caller_release);
+    EXPECT_EQ(current.held_responders.back().get_caller().release, caller_release);
+    EXPECT_EQ(to_previous.get_peer_release(), Release::kPrevious);
+    EXPECT_EQ(previous.held_responders.back().get_caller().release, Release::kPrevious);
   }
 }
 
-TEST_F(NegotiationTest, SendsTheFirstRequestWithoutWaitingForTheReply) {
+TEST_F(NegotiationTest, AddsNoLatencyToTheFirstRequest) {
   network.get_conditions().minimum_delay = network.get_conditions().maximum_delay = 10ms;
-  RpcChannel channel(context, "current:1");
-  channel.call_method(kHoldMethod, {}, 1h, [](const auto& /*reply*/) {});
-  ASSERT_TRUE(scheduler.run_until([&] { return !current.held_responders.empty(); }));
-  EXPECT_EQ(channel.get_peer_version(), std::nullopt);
-}
-
-TEST_F(NegotiationTest, RefusesListenerOfVersion1) {
-  const TestServer unsupported{scheduler, network, "unsupported", kTestClusterId,
-                               ClusterVersion::kVersion1};
-  RpcChannel to_unsupported(context, "unsupported:1");
-  const auto reply = call_and_wait(to_unsupported, kEchoMethod);
-  ASSERT_EQ(get_error_code(reply), ErrorCode::kUnavailable);
-  EXPECT_THAT(reply.error().message, testing::HasSubstr("it runs release 0.1.0"));
+  RpcChannel negotiating(context, "current:1");
+  ASSERT_TRUE(call_and_wait(negotiating, kEchoMethod));
+  const Duration negotiating_duration = call_duration;
+  context.release = Release::kPrevious;
+  RpcChannel plain(context, "current:1");
+  ASSERT_TRUE(call_and_wait(plain, kEchoMethod));
+  EXPECT_LT(negotiating_duration, call_duration + 5ms);
 }
 
 TEST_F(NegotiationTest, FailsNewMethodOnPreviousReleaseAsUnsupported) {
-  serve_method(previous, kNewMethod.id);
+  serve_method(previous, kGetUpgradeStatus.id);
   RpcChannel channel(context, "previous:1");
   // The first call is sent before the release is known, and the second after.
-  EXPECT_EQ(get_error_code(call_and_wait(channel, kNewMethod)), ErrorCode::kUnsupported);
-  EXPECT_EQ(get_error_code(call_and_wait(channel, kNewMethod)), ErrorCode::kUnsupported);
+  EXPECT_EQ(get_error_code(call_and_wait(channel, kGetUpgradeStatus)), ErrorCode::kUnsupported);
+  EXPECT_EQ(get_error_code(call_and_wait(channel, kGetUpgradeStatus)), ErrorCode::kUnsupported);
 }
 
 TEST_F(NegotiationTest, CarriesDeadlineAndServerTime) {
@@ -87,13 +78,13 @@ TEST_F(NegotiationTest, CarriesDeadlineAndServerTime) {
 TEST_F(NegotiationTest, SkipsOutdatedFollowerAndReportsOutdatedLeader) {
   const auto not_leader = make_error(ErrorCode::kNotLeader, "follower");
   serve_method(previous, kGetMonitorMap.id, not_leader);
-  serve_method(current, kNewMethod.id);
+  serve_method(current, kGetUpgradeStatus.id);
   MonitorChannel monitors(context, {"previous:1", "current:1"});
-  EXPECT_TRUE(call_and_wait(monitors, kNewMethod));
+  EXPECT_TRUE(call_and_wait(monitors, kGetUpgradeStatus));
 
   serve_method(previous, kGetMonitorMap.id);
-  serve_method(current, kNewMethod.id, not_leader);
-  EXPECT_EQ(get_error_code(call_and_wait(monitors, kNewMethod)), ErrorCode::kUnsupported);
+  serve_method(current, kGetUpgradeStatus.id, not_leader);
+  EXPECT_EQ(get_error_code(call_and_wait(monitors, kGetUpgradeStatus)), ErrorCode::kUnsupported);
   EXPECT_LT(call_duration, 1s);
 }
 
@@ -104,7 +95,7 @@ TEST_F(NegotiationTest, FinalizedServerIgnoresOutdatedMonitorInBothDirections) {
   EXPECT_EQ(get_error_code(call_and_wait(monitors, kEchoMethod)), ErrorCode::kUnavailable);
 
   serve_method(current, kActivateEpoch.id);
-  context.version = kMinPeerVersion;
+  context.release = Release::kPrevious;
   RpcChannel channel(context, "current:1");
   EXPECT_TRUE(call_and_wait(channel, kActivateEpoch));
   current.rpc.refuse_outdated_monitors();

@@ -21,18 +21,20 @@ std::unique_ptr<FrameStream> open_outbound_stream(const RpcContext& context,
     transport = context.authenticator->secure_outbound_stream(std::move(transport), listener_role);
   }
   auto stream = std::make_unique<FrameStream>(context, std::move(transport), handler);
-  stream->send_frame({FrameType::kRequest, kNegotiate.id, kNegotiationRequestId},
-                     {to_byte_span(encode_negotiation(context.version, context.process_id))});
+  if (context.release == Release::kCurrent) {
+    stream->send_frame({FrameType::kRequest, kNegotiate.id, kNegotiationRequestId},
+                       {to_byte_span(encode_negotiation(context.process_id))});
+  }
   return stream;
 }
 
-bool complete_negotiation(const RpcContext& context, FrameStream& stream, const Frame& frame) {
+bool complete_negotiation(FrameStream& stream, const Frame& frame) {
   if (frame.header.request_id != kNegotiationRequestId ||
       frame.header.type == FrameType::kKeepalive) {
     return false;
   }
   if (frame.header.type == FrameType::kReply) {
-    stream.set_version(decode_negotiation(context.version, frame.message).version);
+    stream.set_release(decode_negotiation(frame.message).release);
   }
   return true;
 }

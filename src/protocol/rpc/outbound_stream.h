@@ -13,6 +13,6 @@ std::unique_ptr<FrameStream> open_outbound_stream(const RpcContext& context,
                                                   PeerRole listener_role, FrameHandler& handler);
 
 /// If `frame` answers the negotiation, sets the release of `stream` and returns true.
-bool complete_negotiation(const RpcContext& context, FrameStream& stream, const Frame& frame);
+bool complete_negotiation(FrameStream& stream, const Frame& frame);
 
 }  // namespace kobalt

@@ -8,6 +8,12 @@ namespace {
 
 constexpr std::size_t kMaxErrorMessageBytes = 4096;
 
+/// Returns the code with which `release` reports the same condition.
+ErrorCode translate_error_code(ErrorCode code, Release release) {
+  return release == Release::kPrevious && code == ErrorCode::kInUse ? ErrorCode::kFailedPrecondition
+                                                                    : code;
+}
+
 }  // namespace
 
 Responder::Responder(std::shared_ptr<ReplySink> connection, const ReceivedRequest& request)
@@ -40,7 +46,9 @@ void Responder::send_reply(const google::protobuf::MessageLite& reply) {
 
 void Responder::send_error(const Error& error) {
   const auto text = std::string_view(error.message).substr(0, kMaxErrorMessageBytes);
-  finish_request(FrameType::kError, static_cast<std::uint16_t>(error.code), {to_byte_span(text)});
+  KOBALT_CHECK(connection_ != nullptr);
+  const ErrorCode code = translate_error_code(error.code, get_caller().release);
+  finish_request(FrameType::kError, static_cast<std::uint16_t>(code), {to_byte_span(text)});
 }
 
 void Responder::finish_request(FrameType type, std::uint16_t code, Message message) {

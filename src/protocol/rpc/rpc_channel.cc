@@ -36,9 +36,9 @@ void RpcChannel::send_request(MethodId method_id, Message request, Duration time
     reject_request(std::move(callback), std::move(admitted.error()));
     return;
   }
-  if (peer_version_ != kCurrentVersion && get_required_version(method_id) > kMinPeerVersion) {
+  if (peer_release_ != Release::kCurrent && get_required_release(method_id) == Release::kCurrent) {
     callback = [this, method_id, inner = std::move(callback)](Result<Message> reply) mutable {
-      if (!reply && peer_version_ && *peer_version_ < get_required_version(method_id)) {
+      if (!reply && peer_release_ == Release::kPrevious) {
         reply.error() = describe_unsupported_method(method_id);
       }
       inner(std::move(reply));
@@ -60,7 +60,7 @@ void RpcChannel::send_request(MethodId method_id, Message request, Duration time
 }
 
 Result<void> RpcChannel::admit_request(MethodId method_id, const Message& request) {
-  if (context_.version < get_required_version(method_id)) {
+  if (context_.release < get_required_release(method_id)) {
     return tl::unexpected(describe_unsupported_method(method_id));
   }
   if (stream_ == nullptr) {
@@ -80,14 +80,16 @@ Result<void> RpcChannel::admit_request(MethodId method_id, const Message& reques
 
 void RpcChannel::open_connection(PeerRole listener_role) {
   listener_role_ = listener_role;
-  use_connection(open_outbound_stream(context_, address_, listener_role, *this), std::nullopt);
+  use_connection(
+      open_outbound_stream(context_, address_, listener_role, *this),
+      context_.release == Release::kCurrent ? std::nullopt : std::optional(context_.release));
 }
 
 void RpcChannel::use_connection(std::unique_ptr<FrameStream> stream,
-                                std::optional<ClusterVersion> version) {
+                                std::optional<Release> release) {
   stream_ = std::move(stream);
   stream_->set_handler(*this);
-  peer_version_ = version;
+  peer_release_ = release;
   wait_start_time_ = context_.loop.get_time();
   last_failure_.reset();
   if (connect_handler_) {
@@ -96,15 +98,17 @@ void RpcChannel::use_connection(std::unique_ptr<FrameStream> stream,
 }
 
 Duration RpcChannel::get_probe_delay() const {
-  return ConnectionProbe::kSilentIntervalCount * get_keepalive_interval(listener_role_);
+  return ConnectionProbe::kSilentIntervalCount *
+         get_keepalive_interval(listener_role_, peer_release_.value_or(Release::kCurrent));
 }
 
 void RpcChannel::start_probe() {
-  if (probe_ != nullptr || is_mutated("rpc_keep_dead_connection")) {
+  if (probe_ != nullptr || context_.release == Release::kPrevious ||
+      is_mutated("rpc_keep_dead_connection")) {
     return;
   }
   // A listener that has answered no handshake yet may have thousands queued.
-  const Duration attempt_timeout = peer_version_ ? kProbeAttemptTimeout : silence_timeout_;
+  const Duration attempt_timeout = peer_release_ ? kProbeAttemptTimeout : silence_timeout_;
   probe_ = std::make_unique<ConnectionProbe>(
       context_, address_, listener_role_, attempt_timeout,
       [this, receive_time = stream_->get_last_receive_time()](std::unique_ptr<FrameStream> stream) {
@@ -123,8 +127,8 @@ void RpcChannel::replace_connection(std::unique_ptr<FrameStream> stream) {
   std::vector<Callback<Message>> callbacks = requests_.take_expired_requests(TimePoint::max());
   reconnect_delay_ = Duration::zero();
   is_replacement_ = true;
-  const ClusterVersion version = stream->get_version();
-  use_connection(std::move(stream), version);
+  const Release release = stream->get_release();
+  use_connection(std::move(stream), release);
   fail_requests(std::move(callbacks), error);
 }
 
@@ -161,13 +165,8 @@ void RpcChannel::handle_frame(Frame& frame) {
                        .value());
     return;
   }
-  if (!peer_version_ && complete_negotiation(context_, *stream_, frame)) {
-    peer_version_ = stream_->get_version();
-    return;
-  }
-  if (const auto supported = check_peer_version(peer_version_.value_or(kMinPeerVersion), "it");
-      !supported) {
-    handle_failure(supported.error());
+  if (!peer_release_ && complete_negotiation(*stream_, frame)) {
+    peer_release_ = stream_->get_release();
     return;
   }
   reconnect_delay_ = Duration::zero();

@@ -54,12 +54,8 @@ class RpcChannel final : private FrameHandler {
 
   /// Returns the release of the connection that a request would use now, or nothing until that has
   /// been negotiated, which precedes every reply. A method that it lacks fails with kUnsupported.
-  [[nodiscard]] std::optional<ClusterVersion> get_peer_version() const {
-    return stream_ == nullptr ? std::nullopt : peer_version_;
-  }
-  /// The same for the latest connection, even if that has failed.
-  [[nodiscard]] std::optional<ClusterVersion> get_last_peer_version() const {
-    return peer_version_;
+  [[nodiscard]] std::optional<Release> get_peer_release() const {
+    return stream_ == nullptr ? std::nullopt : peer_release_;
   }
 
   /// `handler` runs whenever a connection is opened. Requests that it sends precede all others.
@@ -88,7 +84,7 @@ class RpcChannel final : private FrameHandler {
   /// Opens a connection if necessary, and checks that it has room for `request`.
   Result<void> admit_request(MethodId method_id, const Message& request);
   void open_connection(PeerRole listener_role);
-  void use_connection(std::unique_ptr<FrameStream> stream, std::optional<ClusterVersion> version);
+  void use_connection(std::unique_ptr<FrameStream> stream, std::optional<Release> release);
   [[nodiscard]] Duration get_probe_delay() const;
   void start_probe();
   void replace_connection(std::unique_ptr<FrameStream> stream);
@@ -109,7 +105,7 @@ class RpcChannel final : private FrameHandler {
   PeerRole listener_role_ = PeerRole::kServer;
   /// Null while disconnected.
   std::unique_ptr<FrameStream> stream_;
-  std::optional<ClusterVersion> peer_version_;
+  std::optional<Release> peer_release_;
   /// Null unless `stream_` is suspiciously silent.
   std::unique_ptr<ConnectionProbe> probe_;
   RequestTable requests_;

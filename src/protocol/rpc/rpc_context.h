@@ -6,8 +6,8 @@
 #include "base/types.h"
 #include "io/event_loop.h"
 #include "io/network.h"
+#include "protocol/release.h"
 #include "protocol/rpc/authenticator.h"
-#include "protocol/versions.h"
 
 namespace kobalt {
 
@@ -22,9 +22,9 @@ struct RpcContext {
   ClusterId cluster_id;
   /// Programs get theirs from ClusterRuntime. Simulations have none, and then trust every peer.
   Authenticator* authenticator = nullptr;
-  /// The highest version that the process negotiates and stores. Only the simulator and tests
-  /// set it, to run clusters of mixed releases.
-  ClusterVersion version = kCurrentVersion;
+  /// With kPrevious, the process negotiates and stores as that release does. Only the simulator
+  /// sets it, to run clusters of mixed releases.
+  Release release = Release::kCurrent;
   /// Random, and equal in all threads of a process, whose connections a listener then counts as one
   /// peer. With 0 it counts each connection as a peer.
   std::uint64_t process_id = 0;

@@ -43,7 +43,8 @@ Result<std::string> RpcServer::listen(const std::string& address) {
 void RpcServer::register_handler(MethodId method_id, Handler handler) {
   handlers_.resize(std::max<std::size_t>(handlers_.size(), method_id + 1));
   handlers_[method_id] = std::move(handler);
-  connections_.limit_keepalive_interval(get_keepalive_interval(get_serving_role(method_id)));
+  connections_.limit_keepalive_interval(
+      get_keepalive_interval(get_serving_role(method_id), context_.release));
 }
 
 void RpcServer::register_validator(MethodId method_id, Validator validator) {
@@ -79,7 +80,7 @@ void RpcServer::dispatch_request(MethodId method_id, Message request, Responder 
   } else if (!validity) {
     responder.send_error(validity.error());
   } else if (method_id < handlers_.size() && handlers_[method_id] &&
-             get_required_version(method_id) <= context_.version) {
+             get_required_release(method_id) <= context_.release) {
     handlers_[method_id](std::move(request), std::move(responder));
   } else {
     responder.send_error(
@@ -88,10 +89,7 @@ void RpcServer::dispatch_request(MethodId method_id, Message request, Responder 
 }
 
 Result<void> RpcServer::check_caller(MethodId method_id, const Caller& caller) const {
-  if (caller.version < kMinPeerVersion) {
-    return check_peer_version(caller.version, "this program");
-  }
-  if (refuses_outdated_monitors_ && caller.version < context_.version &&
+  if (refuses_outdated_monitors_ && caller.release < context_.release &&
       is_reserved_for_monitors(method_id)) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the upgrade is finalized, and this monitor runs the previous release");

@@ -60,7 +60,7 @@ class RpcServer {
     });
   }
 
-  /// From now on, the requests of monitors of an earlier version fail with kPermissionDenied.
+  /// From now on, the requests of monitors of Release::kPrevious fail with kPermissionDenied.
   void refuse_outdated_monitors() { refuses_outdated_monitors_ = true; }
 
   /// Both cover the connections on the context's loop. See ConnectionSet.

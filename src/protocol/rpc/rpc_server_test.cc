@@ -2,9 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/messages/upgrade_methods.h"
 #include "protocol/rpc/inbound_connection.h"
-#include "protocol/rpc/negotiation.h"
 #include "protocol/rpc/test_support.h"
 
 namespace kobalt {
@@ -12,13 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::HasSubstr;
-
-void send_negotiation(Stream& stream) {
-  const std::string metadata = encode_negotiation(kCurrentVersion, 0);
-  stream.send_bytes(encode_frame_header({FrameType::kRequest, kNegotiate.id},
-                                        {to_byte_span(metadata)}, ClusterVersion::kVersion1));
-  stream.send_bytes(to_byte_span(metadata));
-}
 
 class RpcServerTest : public RpcTest, public StreamHandler {
  protected:
@@ -90,13 +81,12 @@ TEST_F(RpcServerTest, DispatchesRequestsOfOverloadedConnectionInOrderAndInSmallB
     responder.send_reply(Message{});
   });
   const auto stream = open_raw_stream();
-  send_negotiation(*stream);
   for (int end_index : {kBurstCount, 2 * kBurstCount}) {
     std::string burst;
     for (int index = end_index - kBurstCount; index < end_index; ++index) {
       const std::string text = std::to_string(index);
       burst += to_string_view(encode_frame_header({FrameType::kRequest, kOrderedMethod, 1},
-                                                  {to_byte_span(text)}, ClusterVersion::kVersion1));
+                                                  {to_byte_span(text)}, Release::kPrevious));
       burst += text;
     }
     stream->send_bytes(to_byte_span(burst));
@@ -116,11 +106,10 @@ TEST_F(RpcServerTest, BoundsRepliesToPeerThatDoesNotReadAndClosesIt) {
                                 responder.send_reply({{}, data});
                               });
   const auto stream = open_raw_stream();
-  send_negotiation(*stream);
   stream->set_receive_paused(true);
   for (int index = 0; index < 1000; ++index) {
-    stream->send_bytes(encode_frame_header({FrameType::kRequest, kLargeReplyMethod, 1}, {},
-                                           ClusterVersion::kVersion1));
+    stream->send_bytes(
+        encode_frame_header({FrameType::kRequest, kLargeReplyMethod, 1}, {}, Release::kPrevious));
   }
   expect_close_after_stall_timeout();
   EXPECT_LE(reply_bytes, 2 * InboundConnection::kMaxQueuedBytes);
@@ -128,8 +117,7 @@ TEST_F(RpcServerTest, BoundsRepliesToPeerThatDoesNotReadAndClosesIt) {
 
 TEST_F(RpcServerTest, ClosesConnectionThatStallsInsideAFrame) {
   const auto stream = open_raw_stream();
-  stream->send_bytes(
-      encode_frame_header({}, {to_byte_span("never sent")}, ClusterVersion::kVersion1));
+  stream->send_bytes(encode_frame_header({}, {to_byte_span("never sent")}, Release::kPrevious));
   expect_close_after_stall_timeout();
 }
 
@@ -140,7 +128,7 @@ TEST_F(RpcServerTest, ServesNothingAfterUnknownProtocolVersion) {
               HasSubstr("version 99"));
   const auto stream = open_raw_stream(handshake);
   stream->send_bytes(
-      encode_frame_header({FrameType::kRequest, kEchoMethod.id, 1}, {}, ClusterVersion::kVersion1));
+      encode_frame_header({FrameType::kRequest, kEchoMethod.id, 1}, {}, Release::kPrevious));
   EXPECT_TRUE(scheduler.run_until([&] { return is_closed; }, 100ms));
   EXPECT_EQ(server.echo_count, 0);
 }

@@ -21,9 +21,9 @@ inline constexpr Method<proto::Empty, proto::Empty> kHoldMethod{2};
 /// A simulated process that serves the two methods above at "HOST:1".
 struct TestServer {
   TestServer(Scheduler& scheduler, SimulatedNetwork& network, const std::string& host,
-             ClusterId cluster_id = kTestClusterId, ClusterVersion version = kCurrentVersion)
+             ClusterId cluster_id = kTestClusterId, Release release = Release::kCurrent)
       : process(scheduler, network, host),
-        rpc({process.loop, *process.network, cluster_id, nullptr, version}) {
+        rpc({process.loop, *process.network, cluster_id, nullptr, release}) {
     rpc.register_handler(kEchoMethod.id, [this](Message request, Responder responder) {
       ++echo_count;
       responder.send_reply(std::move(request));

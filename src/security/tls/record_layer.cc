@@ -1,18 +1,22 @@
 #include "security/tls/record_layer.h"
 
 #include <absl/container/inlined_vector.h>
+#include <openssl/core_names.h>
+#include <openssl/crypto.h>
+#include <openssl/kdf.h>
 #include <openssl/ssl.h>
 
 #include <algorithm>
+#include <string>
 #include <utility>
 
 #include "protocol/rpc/frame.h"
+#include "security/openssl_pointer.h"
 
 namespace kobalt {
 namespace {
 
 constexpr std::byte kApplicationData{SSL3_RT_APPLICATION_DATA};
-constexpr std::byte kAlert{SSL3_RT_ALERT};
 constexpr std::byte kHandshake{SSL3_RT_HANDSHAKE};
 /// The outer content type and the legacy version. The body's size follows.
 constexpr std::array kHeaderPrefix{kApplicationData, std::byte{3}, std::byte{3}};
@@ -21,25 +25,84 @@ constexpr std::size_t kHeaderBytes = SSL3_RT_HEADER_LENGTH;
 constexpr std::size_t kOverheadBytes = kHeaderBytes + 1 + RecordCipher::kTagBytes;
 constexpr std::size_t kMaxRecordBytes = RecordLayer::kMaxPlaintextBytes + kOverheadBytes;
 
-/// A KeyUpdate message that requests none from the peer, and its content type.
-constexpr std::array kKeyUpdate{std::byte{SSL3_MT_KEY_UPDATE},
-                                std::byte{0},
-                                std::byte{0},
-                                std::byte{1},
-                                std::byte{0},
-                                kHandshake};
+/// Returns a KeyUpdate message and its content type.
+constexpr std::array<std::byte, 6> make_key_update(bool is_request) {
+  return {std::byte{SSL3_MT_KEY_UPDATE},      std::byte{0}, std::byte{0}, std::byte{1},
+          static_cast<std::byte>(is_request), kHandshake};
+}
 
-std::size_t parse_big_endian(ByteSpan bytes) {
-  std::size_t value = 0;
-  for (const std::byte digit : bytes) {
-    value = (value << 8) + std::to_integer<std::size_t>(digit);
+/// HKDF-Expand-Label with an empty context.
+template <typename Output>
+Output expand_label(Secret& secret, std::string label) {
+  // It is never destroyed, because an application may use libkobalt while it exits.
+  // NOLINTNEXTLINE(*-non-const-global-variables)
+  static EVP_KDF* const kKdf = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
+  const OpenSslPointer<EVP_KDF_CTX, EVP_KDF_CTX_free> context(EVP_KDF_CTX_new(kKdf));
+  int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
+  std::string digest_name = OSSL_DIGEST_NAME_SHA2_256;
+  std::string prefix = "tls13 ";
+  const std::array parameters{
+      OSSL_PARAM_construct_int(OSSL_KDF_PARAM_MODE, &mode),
+      OSSL_PARAM_construct_utf8_string(OSSL_KDF_PARAM_DIGEST, digest_name.data(), 0),
+      OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_KEY, secret.data(), secret.size()),
+      OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_PREFIX, prefix.data(), prefix.size()),
+      OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_LABEL, label.data(), label.size()),
+      OSSL_PARAM_construct_end()};
+  Output output{};
+  KOBALT_CHECK(context &&
+               EVP_KDF_derive(context.get(), reinterpret_cast<unsigned char*>(output.data()),
+                              output.size(), parameters.data()) == 1);
+  return output;
+}
+
+tl::unexpected<Error> make_record_error(std::string_view cause) {
+  return make_error(ErrorCode::kUnavailable, "TLS failed: {}", cause);
+}
+
+/// Returns the size of the whole record whose header `bytes` begin with.
+Result<std::size_t> parse_record_size(ByteSpan bytes) {
+  const std::size_t size_bytes = kHeaderBytes + (std::to_integer<std::size_t>(bytes[3]) << 8) +
+                                 std::to_integer<std::size_t>(bytes[4]);
+  if (!std::ranges::equal(bytes.first(kHeaderPrefix.size()), kHeaderPrefix) ||
+      size_bytes < kOverheadBytes || size_bytes > kMaxRecordBytes) {
+    return make_record_error("invalid record header");
   }
-  return value;
+  return size_bytes;
 }
 
 }  // namespace
 
+RecordLayer::TrafficKey::TrafficKey(const Secret& secret, CipherFactory create_cipher)
+    : secret_(secret), create_cipher_(create_cipher) {
+  derive_key();
+}
+
+RecordLayer::TrafficKey::~TrafficKey() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
+
+RecordCipher::Nonce RecordLayer::TrafficKey::take_nonce() {
+  RecordCipher::Nonce nonce = initialization_vector_;
+  auto position = nonce.rbegin();
+  for (std::uint64_t sequence = record_count_++; sequence != 0; sequence >>= 8) {
+    *position++ ^= static_cast<std::byte>(sequence);
+  }
+  return nonce;
+}
+
+void RecordLayer::TrafficKey::update_key() {
+  secret_ = expand_label<Secret>(secret_, "traffic upd");
+  derive_key();
+}
+
+void RecordLayer::TrafficKey::derive_key() {
+  auto key = expand_label<RecordCipher::Key>(secret_, "key");
+  cipher_ = create_cipher_(key);
+  OPENSSL_cleanse(key.data(), key.size());
+  initialization_vector_ = expand_label<RecordCipher::Nonce>(secret_, "iv");
+  record_count_ = 0;
+}
+
 Buffer RecordLayer::encrypt_records(SendQueue& plaintext, std::size_t max_bytes) {
+  static constexpr auto kKeyUpdate = make_key_update(false);
   std::size_t remaining_bytes = std::min(max_bytes, plaintext.get_size_bytes());
   const std::size_t record_count = (remaining_bytes + kMaxPlaintextBytes - 1) / kMaxPlaintextBytes;
   const Buffer output =
@@ -74,25 +137,17 @@ std::size_t RecordLayer::encrypt_record(std::span<const ByteSpan> pieces, std::b
   return kHeaderBytes + body_bytes;
 }
 
-Buffer RecordLayer::encrypt_final_alert() {
-  const std::optional<std::byte> alert = std::exchange(final_alert_, std::nullopt);
-  if (!alert) {
-    return {};
-  }
-  const int level = *alert == std::byte{SSL_AD_CLOSE_NOTIFY} ? SSL3_AL_WARNING : SSL3_AL_FATAL;
-  const std::array content{static_cast<std::byte>(level), *alert, kAlert};
-  Buffer output = Buffer::allocate(kHeaderBytes + content.size() + RecordCipher::kTagBytes);
-  encrypt_record(std::array{ByteSpan(content)}, output.data());
-  return output;
-}
-
-Buffer RecordLayer::decrypt_records(ByteSpan input) {
+Result<Buffer> RecordLayer::decrypt_records(ByteSpan input) {
   const Buffer output = Buffer::allocate(partial_bytes_ + input.size());
   std::size_t output_bytes = 0;
-  while (!input.empty() && !close_reason_) {
-    if (const ByteSpan record = take_record(input); !record.empty()) {
-      output_bytes += decrypt_record(record, output.data() + output_bytes);
+  while (!input.empty()) {
+    const Result<std::size_t> data_bytes = take_record(input).and_then([&](ByteSpan record) {
+      return record.empty() ? 0 : decrypt_record(record, output.data() + output_bytes);
+    });
+    if (!data_bytes) {
+      return forward_error(data_bytes);
     }
+    output_bytes += *data_bytes;
   }
   if (partial_bytes_ == 0) {
     partial_record_ = {};
@@ -100,24 +155,11 @@ Buffer RecordLayer::decrypt_records(ByteSpan input) {
   return output.slice(0, output_bytes);
 }
 
-std::size_t RecordLayer::parse_record_size(ByteSpan bytes) {
-  // The legacy version is ignored, but it is authenticated with the rest of the header.
-  const std::size_t size_bytes =
-      kHeaderBytes + parse_big_endian(bytes.subspan(kHeaderPrefix.size(), 2));
-  if (bytes.front() != kApplicationData) {
-    reject_input(SSL_AD_UNEXPECTED_MESSAGE, "a record is not encrypted");
-  } else if (size_bytes < kOverheadBytes) {
-    reject_input(SSL_AD_BAD_RECORD_MAC, "a record is too short");
-  } else if (size_bytes > kMaxRecordBytes) {
-    reject_input(SSL_AD_RECORD_OVERFLOW, "a record is too long");
-  }
-  return close_reason_ ? 0 : size_bytes;
-}
-
-ByteSpan RecordLayer::take_record(ByteSpan& input) {
+Result<ByteSpan> RecordLayer::take_record(ByteSpan& input) {
   if (partial_bytes_ == 0 && input.size() >= kHeaderBytes) {
-    if (const std::size_t size_bytes = parse_record_size(input); size_bytes <= input.size()) {
-      return std::exchange(input, input.subspan(size_bytes)).first(size_bytes);
+    if (const Result<std::size_t> size_bytes = parse_record_size(input);
+        size_bytes && *size_bytes <= input.size()) {
+      return std::exchange(input, input.subspan(*size_bytes)).first(*size_bytes);
     }
   }
   if (partial_record_.empty()) {
@@ -126,82 +168,35 @@ ByteSpan RecordLayer::take_record(ByteSpan& input) {
   const std::span<std::byte> storage = partial_record_.get_span();
   if (partial_bytes_ < kHeaderBytes &&
       !fill_from_input(storage.first(kHeaderBytes), partial_bytes_, input)) {
-    return {};
+    return ByteSpan();
   }
-  const std::size_t size_bytes = parse_record_size(storage);
-  const bool is_complete =
-      size_bytes > 0 && fill_from_input(storage.first(size_bytes), partial_bytes_, input);
-  return storage.first(is_complete ? std::exchange(partial_bytes_, 0) : 0);
+  return parse_record_size(storage).map([&](std::size_t size_bytes) {
+    const bool is_complete = fill_from_input(storage.first(size_bytes), partial_bytes_, input);
+    return ByteSpan(storage.first(is_complete ? std::exchange(partial_bytes_, 0) : 0));
+  });
 }
 
-std::size_t RecordLayer::decrypt_record(ByteSpan record, std::byte* output) {
+Result<std::size_t> RecordLayer::decrypt_record(ByteSpan record, std::byte* output) {
   if (!receiver_.get_cipher().decrypt_record(receiver_.take_nonce(), record.first(kHeaderBytes),
                                              record.subspan(kHeaderBytes), output)) {
-    reject_input(SSL_AD_BAD_RECORD_MAC, "a record is not authentic");
-    return 0;
+    return make_record_error("a record is not authentic");
   }
   ByteSpan content(output, record.size() - kHeaderBytes - RecordCipher::kTagBytes);
   // Zeros after the content type are padding.
   while (content.size() > 1 && content.back() == std::byte{0}) {
     content = content.first(content.size() - 1);
   }
-  const std::byte content_type = content.back();
-  content = content.first(content.size() - 1);
-  if (content_type == kApplicationData && message_header_bytes_ == 0) {
-    return content.size();
+  if (content.back() == kApplicationData) {
+    return content.size() - 1;
   }
-  if (content_type == kAlert) {
-    handle_alert(content);
-  } else if (content_type == kHandshake && !content.empty()) {
-    handle_handshake_fragment(content);
-  } else {
-    reject_input(SSL_AD_UNEXPECTED_MESSAGE, "a record has an unexpected content type");
-  }
-  return 0;
-}
-
-void RecordLayer::handle_alert(ByteSpan content) {
-  if (content.size() != 2) {
-    reject_input(SSL_AD_DECODE_ERROR, "an alert has an invalid size");
-  } else if (const int alert = std::to_integer<int>(content[1]); alert == SSL_AD_CLOSE_NOTIFY) {
-    close_reason_ = Error{ErrorCode::kUnavailable, "connection closed by the peer"};
-  } else if (alert != SSL_AD_USER_CANCELLED) {
-    reject_input(alert,
-                 fmt::format("the peer sent the alert '{}'", SSL_alert_desc_string_long(alert)));
-    final_alert_.reset();
-  }
-}
-
-void RecordLayer::handle_handshake_fragment(ByteSpan fragment) {
-  while (!fragment.empty() && !close_reason_ &&
-         fill_from_input(message_header_, message_header_bytes_, fragment)) {
-    const int message_type = std::to_integer<int>(message_header_.front());
-    const std::size_t body_bytes = parse_big_endian(ByteSpan(message_header_).subspan(1));
-    if (message_type == SSL3_MT_NEWSESSION_TICKET && side_ == ConnectionSide::kCaller) {
-      // Sessions are never resumed.
-      const std::size_t size_bytes = std::min(fragment.size(), body_bytes - skipped_ticket_bytes_);
-      fragment = fragment.subspan(size_bytes);
-      skipped_ticket_bytes_ += size_bytes;
-      if (skipped_ticket_bytes_ == body_bytes) {
-        skipped_ticket_bytes_ = message_header_bytes_ = 0;
-      }
-    } else if (message_type != SSL3_MT_KEY_UPDATE || body_bytes != 1 || fragment.size() > 1) {
-      // A KeyUpdate must end its record, because the next one has another key.
-      reject_input(SSL_AD_UNEXPECTED_MESSAGE, "the peer sent an unexpected handshake message");
-    } else if (!fragment.empty() && fragment.front() > std::byte{SSL_KEY_UPDATE_REQUESTED}) {
-      reject_input(SSL_AD_ILLEGAL_PARAMETER, "a KeyUpdate has an invalid request_update");
-    } else if (!fragment.empty()) {
-      is_update_requested_ |= fragment.front() == std::byte{SSL_KEY_UPDATE_REQUESTED};
+  for (const bool is_request : {false, true}) {
+    if (std::ranges::equal(content, make_key_update(is_request))) {
       receiver_.update_key();
-      message_header_bytes_ = 0;
-      return;
+      is_update_requested_ |= is_request;
+      return 0;
     }
   }
-}
-
-void RecordLayer::reject_input(int alert, std::string_view cause) {
-  close_reason_ = make_error(ErrorCode::kUnavailable, "TLS failed: {}", cause).value();
-  final_alert_ = static_cast<std::byte>(alert);
+  return make_record_error("the peer sent an alert or an unexpected message");
 }
 
 }  // namespace kobalt

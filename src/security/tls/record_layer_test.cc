@@ -1,29 +1,24 @@
 #include "security/tls/record_layer.h"
 
 #include <gmock/gmock.h>
-#include <openssl/err.h>
 
 #include <optional>
 
 #include "base/random.h"
-#include "security/tls/test_record.h"
 #include "security/tls/tls_handshake.h"
 
 namespace kobalt {
 namespace {
 
-using namespace std::string_view_literals;
-
 /// A RecordLayer whose peer is OpenSSL's own record layer.
-class RecordLayerTest : public testing::TestWithParam<CipherFactory> {
+class RecordLayerTest : public testing::TestWithParam<RecordLayer::CipherFactory> {
  protected:
   RecordLayerTest() {
     std::string flight;
     for (TlsHandshake* handshake : {&own, &peer, &own, &peer}) {
       flight = handshake->run_step(flight).value().output;
     }
-    records.emplace(own.get_side(), own.get_secrets(), GetParam());
-    peer_key.emplace(peer.get_secrets().send_secret, GetParam());
+    records.emplace(own.get_secrets(), GetParam());
   }
 
   std::string generate_text(std::size_t size_bytes) {
@@ -70,35 +65,19 @@ class RecordLayerTest : public testing::TestWithParam<CipherFactory> {
     while (!ciphertext.empty()) {
       const std::string_view piece = ciphertext.substr(0, generate_size());
       ciphertext.remove_prefix(piece.size());
-      text += to_string_view(records->decrypt_records(to_byte_span(piece)).get_span());
+      const Result<Buffer> plaintext = records->decrypt_records(to_byte_span(piece));
+      if (!plaintext) {
+        break;
+      }
+      text += to_string_view(plaintext->get_span());
     }
     return text;
-  }
-
-  /// Returns the SSL_get_error code with which OpenSSL reads the final alert.
-  int send_final_alert() {
-    const Buffer alert = records->encrypt_final_alert();
-    SSL* connection = peer.get_connection();
-    BIO_write(SSL_get_rbio(connection), alert.data(), static_cast<int>(alert.size()));
-    char received = 0;
-    ERR_clear_error();
-    return SSL_get_error(connection, SSL_read(connection, &received, 1));
-  }
-
-  /// Returns the peer's next record, for inner plaintext that OpenSSL would not send.
-  std::string encrypt_inner_plaintext(std::string_view content) {
-    return encrypt_test_record(*peer_key, to_byte_span(content));
-  }
-
-  [[nodiscard]] std::string get_close_message() const {
-    return records->get_close_reason().value_or(Error{}).message;
   }
 
   Random random{1};
   TlsHandshake own{ConnectionSide::kCaller, Secret{std::byte{1}}};
   TlsHandshake peer{ConnectionSide::kListener, Secret{std::byte{1}}};
   std::optional<RecordLayer> records;
-  std::optional<TrafficKey> peer_key;
 };
 
 TEST_P(RecordLayerTest, ExchangesDataWithOpenSslAcrossPaddingAndKeyUpdates) {
@@ -138,7 +117,7 @@ TEST_P(RecordLayerTest, DeliversNoAlteredRepeatedOrReorderedRecord) {
   const std::string first = encrypt_with_openssl("first");
   const std::string second = encrypt_with_openssl("second");
   const auto decrypt_from_start = [&](const std::string& ciphertext) {
-    records.emplace(own.get_side(), own.get_secrets(), GetParam());
+    records.emplace(own.get_secrets(), GetParam());
     return decrypt_in_pieces(ciphertext);
   };
   EXPECT_EQ(decrypt_from_start(first + second), "firstsecond");
@@ -149,59 +128,6 @@ TEST_P(RecordLayerTest, DeliversNoAlteredRepeatedOrReorderedRecord) {
     altered[bit_index / 8] = static_cast<char>(altered[bit_index / 8] ^ (1 << (bit_index % 8)));
     EXPECT_EQ(decrypt_from_start(altered), "") << bit_index;
   }
-}
-
-TEST_P(RecordLayerTest, DeliversTheDataBeforeCloseNotify) {
-  std::string ciphertext = encrypt_with_openssl("last");
-  SSL_shutdown(peer.get_connection());
-  ciphertext += drain_bio(SSL_get_wbio(peer.get_connection())) + "ignored";
-  EXPECT_EQ(to_string_view(records->decrypt_records(to_byte_span(ciphertext)).get_span()), "last");
-  EXPECT_EQ(get_close_message(), "connection closed by the peer");
-}
-
-TEST_P(RecordLayerTest, SendsCloseNotify) { EXPECT_EQ(send_final_alert(), SSL_ERROR_ZERO_RETURN); }
-
-TEST_P(RecordLayerTest, SendsAnAlertForAnAlteredRecord) {
-  std::string ciphertext = encrypt_with_openssl("x");
-  ciphertext.back() ^= 1;
-  EXPECT_EQ(decrypt_in_pieces(ciphertext), "");
-  EXPECT_EQ(send_final_alert(), SSL_ERROR_SSL);
-  EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_R_SSLV3_ALERT_BAD_RECORD_MAC);
-}
-
-TEST_P(RecordLayerTest, NamesThePeersAlertAndSendsNone) {
-  EXPECT_EQ(decrypt_in_pieces(encrypt_inner_plaintext("\x02\x14\x15")), "");
-  EXPECT_THAT(get_close_message(), testing::HasSubstr("bad record mac"));
-  EXPECT_TRUE(records->encrypt_final_alert().empty());
-}
-
-TEST_P(RecordLayerTest, AcceptsATicketAndAKeyUpdateThatAreSplitAtAnyByte) {
-  const std::string messages("\x04\0\0\x03xyz\x18\0\0\x01\0"sv);
-  for (std::size_t split_index = 1; split_index < messages.size(); ++split_index) {
-    std::string ciphertext = encrypt_inner_plaintext(messages.substr(0, split_index) + "\x16");
-    ciphertext += encrypt_inner_plaintext(messages.substr(split_index) + "\x16");
-    peer_key->update_key();
-    ASSERT_EQ(decrypt_in_pieces(ciphertext + encrypt_inner_plaintext("x\x17")), "x") << split_index;
-  }
-}
-
-TEST_P(RecordLayerTest, RejectsDataInsideAHandshakeMessage) {
-  const std::string fragment = encrypt_inner_plaintext("\x18\x16");
-  EXPECT_EQ(decrypt_in_pieces(fragment + encrypt_inner_plaintext("x\x17")), "");
-  EXPECT_THAT(get_close_message(), testing::HasSubstr("unexpected content type"));
-}
-
-TEST_P(RecordLayerTest, IgnoresTheLegacyVersion) {
-  EXPECT_EQ(decrypt_in_pieces(encrypt_test_record(*peer_key, to_byte_span("x\x17"sv), 1)), "x");
-}
-
-TEST(TlsHandshakeTest, TellsTheCallerWhyItFailed) {
-  TlsHandshake caller(ConnectionSide::kCaller, Secret{std::byte{1}});
-  TlsHandshake listener(ConnectionSide::kListener, Secret{std::byte{2}});
-  ASSERT_FALSE(listener.run_step(caller.run_step("").value().output));
-  const Result<TlsHandshake::Step> step = caller.run_step(listener.take_alert());
-  ASSERT_FALSE(step);
-  EXPECT_THAT(step.error().message, testing::HasSubstr("alert"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Ciphers, RecordLayerTest,

@@ -42,13 +42,11 @@ Result<TlsHandshake::Step> TlsHandshake::run_step(std::string_view input) {
   Step step{.output = drain_bio(SSL_get_wbio(connection))};
   if (status == 1) {
     KOBALT_CHECK(secrets_.send_secret != Secret() && secrets_.receive_secret != Secret());
-    step.records = std::make_unique<RecordLayer>(side_, secrets_);
+    step.records = std::make_unique<RecordLayer>(secrets_);
     step.unused_input = drain_bio(SSL_get_rbio(connection));
   }
   return step;
 }
-
-std::string TlsHandshake::take_alert() { return drain_bio(SSL_get_wbio(connection_.get())); }
 
 void TlsHandshake::create_connection() {
   connection_.reset(SSL_new(get_context()));

@@ -31,8 +31,6 @@ class TlsHandshake {
 
   /// A caller's first step has no `input`.
   Result<Step> run_step(std::string_view input);
-  /// Returns the alert that tells the peer why a step has failed.
-  std::string take_alert();
 
   [[nodiscard]] ConnectionSide get_side() const { return side_; }
   [[nodiscard]] bool has_started() const { return connection_ != nullptr; }

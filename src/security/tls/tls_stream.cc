@@ -27,13 +27,6 @@ TlsStream::TlsStream(EventLoop& loop, HandshakeQueue& handshakes, Stream& transp
   }
 }
 
-TlsStream::~TlsStream() {
-  // After discarded plaintext, `close_notify` would claim that the peer has received everything.
-  if (records_ != nullptr && plaintext_.get_size_bytes() == 0) {
-    transport_.send_final_bytes(records_->encrypt_final_alert().get_span());
-  }
-}
-
 void TlsStream::send_bytes(ByteSpan bytes) {
   plaintext_.append_bytes(bytes);
   schedule_flush();
@@ -57,12 +50,11 @@ void TlsStream::handle_bytes(ByteSpan bytes) {
     }
     return;
   }
-  const Buffer plaintext = records_->decrypt_records(bytes);
-  if (const std::optional<Error>& reason = records_->get_close_reason()) {
-    loop_.defer_task(lifetime_.guard([this, error = *reason] { handle_close(error); }));
-  }
-  if (!plaintext.empty()) {
-    handler_->handle_bytes(plaintext.get_span());
+  const Result<Buffer> plaintext = records_->decrypt_records(bytes);
+  if (!plaintext) {
+    handle_close(plaintext.error());
+  } else if (!plaintext->empty()) {
+    handler_->handle_bytes(plaintext->get_span());
   }
 }
 
@@ -93,7 +85,6 @@ void TlsStream::finish_handshake_step(Result<TlsHandshake::Step> step) {
     return;
   }
   if (!step) {
-    transport_.send_final_bytes(to_byte_span(handshake_->take_alert()));
     handle_close(step.error());
     return;
   }

@@ -21,10 +21,6 @@ class TlsStream final : public Stream, public StreamHandler {
   /// that.
   TlsStream(EventLoop& loop, HandshakeQueue& handshakes, Stream& transport, ConnectionSide side,
             const Secret& key, Task ready_handler);
-  TlsStream(const TlsStream&) = delete;
-  TlsStream& operator=(const TlsStream&) = delete;
-  /// Sends `close_notify`, or the alert for an invalid input, if the transport has no backlog.
-  ~TlsStream() override;
 
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
   void send_bytes(ByteSpan bytes) override;

@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
-#include "base/mutation.h"
 #include "base/utf8.h"
 #include "server/disk/partition_bitmap.h"
 #include "server/disk/position_file.h"
@@ -134,42 +133,16 @@ void Disk::release_device() {
   }
 }
 
-void Disk::start_serving(bool was_stopped_cleanly) {
+void Disk::start_serving() {
   KOBALT_CHECK(status_ == DiskStatus::kOpen && !record_.incarnations().empty());
   record_.mutable_incarnations()->rbegin()->set_is_registered(true);
   if (position_file_ != nullptr) {
     position_file_->start_incarnation(*record_.incarnations().rbegin());
   }
-  // After a clean stop, the rollback check has covered the end of the log.
-  if (!is_serving_ && was_stopped_cleanly) {
-    record_.set_is_log_end_unverified(false);
-    record_.clear_unverified_partitions();
-  } else if (!is_serving_ && record_.is_log_end_unverified()) {
-    record_.set_unverified_partitions(record_.partitions());
-  } else if (!is_serving_ && is_mutated("r10_forget_unverified_copies")) {
-    record_.clear_unverified_partitions();
-  }
   is_serving_ = true;
-  is_log_end_unknown_ = false;
   is_reinstated_ = false;
   save_record();
   maintain_store();
-}
-
-void Disk::settle_generations(std::uint64_t revision) {
-  const auto may_advance = [this, revision] {
-    return is_serving_ && record_.settled_generation_revision() != revision &&
-           !record_.is_log_end_unverified() && !has_any_partition(record_.unverified_partitions());
-  };
-  if (!context_.verifies_log_ends || !may_advance()) {
-    return;
-  }
-  store_->wait_for_mutations([=, this](const Result<void>& result) {
-    if (result && may_advance()) {
-      record_.set_settled_generation_revision(revision);
-      save_record();
-    }
-  });
 }
 
 LogPosition Disk::publish_position() const {
@@ -182,8 +155,7 @@ LogPosition Disk::publish_position() const {
 
 void Disk::maintain_store() {
   const std::uint64_t size_bytes = device_->get_size_bytes();
-  if (!context_.is_finalized || context_.options.keeps_first_disk_format ||
-      std::exchange(maintained_size_bytes_, size_bytes) == size_bytes) {
+  if (!context_.is_finalized || std::exchange(maintained_size_bytes_, size_bytes) == size_bytes) {
     return;
   }
   // An error closes the disk, and both steps are repeated when it has returned.
@@ -206,10 +178,6 @@ void Disk::apply_directive(const proto::DiskDirective& directive) {
 }
 
 void Disk::save_record(Callback<void> callback) {
-  // The mark is durable with the pending incarnation, before the position file is started again.
-  if (is_log_end_unknown_ && context_.verifies_log_ends) {
-    record_.set_is_log_end_unverified(true);
-  }
   store_->write_owner_record(record_.SerializeAsString(), std::move(callback));
 }
 

@@ -45,8 +45,6 @@ struct DiskContext {
   const ServerOptions& options;
   /// Whether the disks may hold what release 0.1.0 cannot read.
   bool is_finalized = false;
-  /// Whether copies become unverified: flushes are not trusted, and the cluster has that feature.
-  bool verifies_log_ends = false;
   /// The server's last registration came from another machine, which may still use the disks.
   bool follows_other_machine = false;
   /// Returns the disk for which Disk::is_using holds, or null.
@@ -116,10 +114,7 @@ class Disk {
 
   // The rest requires an open disk. get_store also accepts a read-only one.
 
-  /// `was_stopped_cleanly` refers to the previous incarnation.
-  void start_serving(bool was_stopped_cleanly);
-  /// Advances DiskRecord::settled_generation_revision to the server's `revision`.
-  void settle_generations(std::uint64_t revision);
+  void start_serving();
   /// Raises the store's format once that is allowed, and extends it if the device has grown.
   void maintain_store();
   /// An operator's decision to use the disk clears the evidence against it.
@@ -178,8 +173,6 @@ class Disk {
   bool is_reinstated_ = false;
   bool is_taken_over_ = false;
   bool is_readable_ = false;
-  /// The disk has been opened without a record of its last position, and does not serve yet.
-  bool is_log_end_unknown_ = false;
   proto::DiskGoal goal_ = proto::DISK_GOAL_USE;
   DiskUsage last_usage_;
   proto::DiskState last_served_state_;

@@ -14,12 +14,9 @@ bool has_unassigned_failure(const Disk* disk) {
   return disk->get_record().has_unassigned_failure();
 }
 
-bool is_log_end_unverified(const Disk* disk) { return disk->get_record().is_log_end_unverified(); }
-
 void unlist_partition(proto::DiskRecord& record, PartitionId partition_id) {
   set_partition(*record.mutable_partitions(), partition_id, false);
   set_partition(*record.mutable_failed_partitions(), partition_id, false);
-  set_partition(*record.mutable_unverified_partitions(), partition_id, false);
 }
 
 }  // namespace
@@ -94,10 +91,6 @@ std::vector<DiskLoad> DiskAssignment::compute_loads(
 void DiskAssignment::list_partition(Disk& disk, PartitionId partition_id) {
   disk_indexes_[partition_id] = disk.get_index();
   set_partition(*edit_record(disk).mutable_partitions(), partition_id, true);
-  // The commit that first listed the partition may be among those that a disk has lost.
-  if (std::ranges::any_of(disks_, is_log_end_unverified)) {
-    set_partition(*disk.get_record().mutable_unverified_partitions(), partition_id, true);
-  }
 }
 
 void DiskAssignment::assign_partitions(std::span<const PartitionId> member_partitions) {
@@ -131,9 +124,7 @@ void DiskAssignment::assign_partitions(std::span<const PartitionId> member_parti
     set_partition(*edit_record(disk).mutable_failed_partitions(), partition_id, are_lost);
     changed_.push_back(partition_id);
   }
-  if (is_failure_assigned_ && !disks_.empty() &&
-      (has_unassigned_failure(disks_.front()) ||
-       std::ranges::any_of(disks_, is_log_end_unverified))) {
+  if (is_failure_assigned_ && !disks_.empty() && has_unassigned_failure(disks_.front())) {
     edit_record(*disks_.front());
   }
   save_records();
@@ -253,15 +244,9 @@ void DiskAssignment::mark_failures(std::span<const PartitionId> partition_ids) {
   save_records();
 }
 
-bool DiskAssignment::is_unverified(PartitionId partition_id) const {
-  return contains_partition(find_disk(partition_id)->get_record().unverified_partitions(),
-                            partition_id);
-}
-
 void DiskAssignment::clear_failure(PartitionId partition_id) {
-  proto::DiskRecord& record = edit_record(*find_disk(partition_id));
-  set_partition(*record.mutable_unverified_partitions(), partition_id, false);
-  set_partition(*record.mutable_failed_partitions(), partition_id, false);
+  set_partition(*edit_record(*find_disk(partition_id)).mutable_failed_partitions(), partition_id,
+                false);
   if (!save_timer_.is_pending()) {
     save_timer_.start(kSaveDelay, [this] { save_records(); });
   }
@@ -364,9 +349,6 @@ void DiskAssignment::handle_saved() {
   }
   for (Disk* disk : select_disks(disks_, has_unassigned_failure)) {
     edit_record(*disk).set_has_unassigned_failure(false);
-  }
-  for (Disk* disk : select_disks(disks_, is_log_end_unverified)) {
-    edit_record(*disk).set_is_log_end_unverified(false);
   }
   save_records();
 }

@@ -60,9 +60,6 @@ class DiskAssignment {
   /// A failed copy may lack writes that the server acknowledged. All require a disk that serves.
   [[nodiscard]] bool is_failed(PartitionId partition_id) const;
   void mark_failures(std::span<const PartitionId> partition_ids);
-  /// An unverified copy may lack its last commits, but is a source for the other members.
-  [[nodiscard]] bool is_unverified(PartitionId partition_id) const;
-  /// The copy is neither failed nor unverified afterwards.
   void clear_failure(PartitionId partition_id);
 
   /// Whether every change so far is durable.

@@ -245,10 +245,9 @@ void Disk::format_device() {
   goal_ = proto::DISK_GOAL_USE;
   recent_outage_count_ = status_ == DiskStatus::kBlank ? 0 : recent_outage_count_;
   create_store();
-  store_->format_disk(
-      {context_.cluster_id, context_.options.server_id, disk_id_},
-      context_.options.keeps_first_disk_format ? DiskFormat::kVersion1 : DiskFormat::kVersion2,
-      continue_with(&Disk::activate_store));
+  store_->format_disk({context_.cluster_id, context_.options.server_id, disk_id_},
+                      context_.is_finalized ? DiskFormat::kVersion2 : DiskFormat::kVersion1,
+                      continue_with(&Disk::activate_store));
 }
 
 void Disk::handle_salvaged(const Result<void>& result) {
@@ -282,10 +281,6 @@ void Disk::check_position_file() {
                  path_);
     mark_copies_failed();
   }
-  const bool is_last_position_known =
-      record_.incarnations().empty() || last_served_state_.disk_id() == disk_id_ ||
-      (position_file_ != nullptr && position_file_->covers_last_incarnation(record_));
-  is_log_end_unknown_ = !is_last_position_known;
 }
 
 void Disk::mark_copies_failed() {

@@ -57,9 +57,7 @@ DiskSet::DiskSet(EventLoop& loop, ClusterId cluster_id, const ServerOptions& opt
   if (proto::DiskPaths paths; paths.ParseFromString(options.saved_path_changes)) {
     learn_paths(paths);
   }
-  view.call_at_version(kMinPeerVersion, [this] { context_.is_finalized = true; });
-  view.call_when_enabled(Feature::kAwaitedMembers,
-                         [this] { context_.verifies_log_ends = !context_.options.trusts_flushes; });
+  view.call_when_finalized([this] { context_.is_finalized = true; });
   maintenance_timer_.start(kMaintenanceInterval, [this] { maintain_disks(); });
 }
 
@@ -109,8 +107,7 @@ bool DiskSet::has_absent_disk() const {
 
 bool DiskSet::has_offline_disk() const {
   return std::ranges::any_of(build_heartbeat().disks(), [&](const proto::DiskReport& report) {
-    return is_needed(report.disk_id()) && report.condition() == proto::DISK_OFFLINE &&
-           !given_up_disk_ids_.contains(report.disk_id());
+    return is_needed(report.disk_id()) && report.condition() == proto::DISK_OFFLINE;
   });
 }
 
@@ -232,7 +229,7 @@ Result<void> DiskSet::check_disk(const Disk& disk) {
       other->forget_identity();
     }
   }
-  view_.learn_version(disk.get_record().cluster_version());
+  view_.learn_finalization(disk.get_record().is_finalized());
   if (!has_registration_) {
     return {};
   }
@@ -399,7 +396,6 @@ void DiskSet::maintain_disks() {
   for (Disk* disk : disks_) {
     if (disk->is_serving()) {
       disk->maintain_store();
-      disk->settle_generations(view_.get_generation_revision());
     } else if (!is_listed(*disk) && !has_absent_disk()) {
       disk->release_device();
     } else if (disk->is_probe_due()) {
@@ -433,9 +429,8 @@ void DiskSet::restore_lost_registration() {
 void DiskSet::set_registration(proto::Registration registration) {
   registration_ = std::move(registration);
   if (registration_.may_be_lost() &&
-      std::ranges::any_of(select_open_disks(disks_), [](const Disk* disk) {
-        return disk->get_record().cluster_version() != proto::CLUSTER_VERSION_1;
-      })) {
+      std::ranges::any_of(select_open_disks(disks_),
+                          [](const Disk* disk) { return disk->get_record().is_finalized(); })) {
     restore_lost_registration();
   }
   has_registration_ = true;

@@ -28,11 +28,8 @@ class DiskSet {
   [[nodiscard]] const DiskList& get_disks() const { return disks_; }
   [[nodiscard]] bool has_absent_disk() const;
   /// Whether an absent disk may still return with its copies, because it is not known to have
-  /// failed, and no operator has given it up.
+  /// failed.
   [[nodiscard]] bool has_offline_disk() const;
-  void set_given_up_disks(absl::btree_set<std::uint64_t> disk_ids) {
-    given_up_disk_ids_ = std::move(disk_ids);
-  }
   /// Whether some disk is registered, and no path has shown the label of one.
   [[nodiscard]] bool lacks_registered_disks() const;
   /// Leaves out what depends on the partitions.
@@ -112,7 +109,6 @@ class DiskSet {
   /// A registration of this process has taken effect.
   bool is_registered_ = false;
   absl::btree_set<std::uint64_t> released_disk_ids_;
-  absl::btree_set<std::uint64_t> given_up_disk_ids_;
   absl::btree_set<std::uint64_t> condemned_disk_ids_;
   /// By credential id, so that a forged position hides no other client's.
   absl::btree_map<std::uint64_t, PositionReports> client_positions_;

@@ -6,9 +6,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
-#include <fstream>
 
-#include "base/content_hash.h"
 #include "io/file_descriptor.h"
 
 namespace kobalt {
@@ -24,13 +22,9 @@ std::uint64_t get_incarnation_key(const proto::IncarnationEntry& entry) {
 Result<std::shared_ptr<PositionFile>> PositionFile::map_file(const std::filesystem::path& path) {
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   if (struct statfs status{};
-      boot_id.empty() &&
-      (::statfs(path.parent_path().c_str(), &status) != 0 || status.f_type != TMPFS_MAGIC)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the boot id is unreadable, and {} is not a directory on tmpfs",
+      ::statfs(path.parent_path().c_str(), &status) != 0 || status.f_type != TMPFS_MAGIC) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is not a directory on tmpfs",
                       path.parent_path().string());
   }
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
@@ -43,30 +37,15 @@ Result<std::shared_ptr<PositionFile>> PositionFile::map_file(const std::filesyst
   if (address == MAP_FAILED) {
     return make_system_error(ErrorCode::kIoError, "cannot map " + path.string());
   }
-  std::shared_ptr<PositionFile> position_file(
+  return std::shared_ptr<PositionFile>(
       static_cast<PositionFile*>(address),
       [](PositionFile* mapping) { ::munmap(mapping, sizeof(PositionFile)); });
-  const std::uint64_t boot_key = compute_content_hash(to_byte_span(boot_id)) | 1U;
-  if (position_file->boot_key_ != 0 && position_file->boot_key_ != boot_key) {
-    position_file->incarnation_key_ = 0;
-  }
-  position_file->boot_key_ = boot_key;
-  return position_file;
 }
 
 void PositionFile::start_incarnation(const proto::IncarnationEntry& entry) {
   // A crash between the two stores must not attribute the old position to the new incarnation.
   position_ = 0;
   incarnation_key_ = get_incarnation_key(entry);
-}
-
-bool PositionFile::covers_last_incarnation(const proto::DiskRecord& record) const {
-  bool is_covered = false;
-  for (const proto::IncarnationEntry& entry : record.incarnations()) {
-    is_covered =
-        get_incarnation_key(entry) == incarnation_key_ || (is_covered && !entry.is_registered());
-  }
-  return is_covered;
 }
 
 bool PositionFile::has_lost_commit(const proto::DiskRecord& record,

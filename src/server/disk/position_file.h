@@ -15,8 +15,8 @@ namespace kobalt {
 /// that outlives the process, so it exposes a commit that the disk lost in the process's crash.
 class PositionFile {
  public:
-  /// Creates `path` and its directory if necessary, and discards what an earlier boot of the
-  /// machine recorded. Unless they are on tmpfs, an update may wait for a device.
+  /// Creates `path` and its directory if necessary. Fails unless they are on tmpfs, because an
+  /// update must never wait for a device.
   static Result<std::shared_ptr<PositionFile>> map_file(const std::filesystem::path& path);
 
   void start_incarnation(const proto::IncarnationEntry& entry);
@@ -29,15 +29,11 @@ class PositionFile {
   /// `dropped_position` does not count, because the store knows which chunks it changed.
   [[nodiscard]] bool has_lost_commit(const proto::DiskRecord& record,
                                      LogPosition dropped_position) const;
-  /// Returns whether the position is that of the last incarnation in which the disk served.
-  [[nodiscard]] bool covers_last_incarnation(const proto::DiskRecord& record) const;
 
  private:
   /// Identifies the IncarnationEntry to which `position_` belongs.
   std::atomic<std::uint64_t> incarnation_key_;
   std::atomic<LogPosition> position_;
-  /// A hash of the boot id. Release 0.2.0, which used only tmpfs, leaves it 0.
-  std::atomic<std::uint64_t> boot_key_;
 };
 
 }  // namespace kobalt

@@ -147,9 +147,6 @@ class RemoteStore final : public DiskStore {
     submit_operation(&DiskStore::get_partition_digests, std::move(callback),
                      std::move(partition_ids));
   }
-  void wait_for_mutations(Callback<void> callback) override {
-    submit_operation(&DiskStore::wait_for_mutations, std::move(callback));
-  }
   void list_volume_chunks(const ChunkKey& first_key, ChunkIndex end_chunk_index,
                           std::size_t max_count,
                           Callback<std::vector<ListedChunk>> callback) override {

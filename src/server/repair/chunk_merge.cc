@@ -54,13 +54,6 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
         });
   }
 
-  /// For a change of the own store, whose lost slot must not pass for the source's lost copy.
-  Callback<void> make_store_continuation(void (ChunkMerge::*method)()) {
-    return [next = make_continuation(method)](const Result<void>& result) mutable {
-      next(result.map_error(convert_lost_slot_error));
-    };
-  }
-
   template <typename Function, typename... Arguments>
   void pace_work(std::size_t block_count, Function method, Arguments... arguments) {
     context_.pacer.submit_work(
@@ -81,7 +74,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
       read_own_versions();
     } else {
       get_store().fold_chunk(request_.key, get_layer_map(),
-                             make_store_continuation(&ChunkMerge::read_own_versions));
+                             make_continuation(&ChunkMerge::read_own_versions));
     }
   }
 
@@ -150,7 +143,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   /// blocks.
   [[nodiscard]] bool may_omit_data(LayerId layer_id, BlockIndex index) const {
     const Version version = source_image_.get_layer(layer_id)[index].version;
-    return version <= source_seal_ || context_.may_lack_acknowledged_write(request_.key) ||
+    return version <= source_seal_ ||
            (has_absent_member_ &&
             version.generation < context_.view.get_issued_generation(request_.key.volume_id)) ||
            std::ranges::any_of(further_copies_, [&](const ChunkImage& image) {
@@ -208,8 +201,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   }
 
   /// Whether no member offers the block, and no majority of the replicas could read around it. A
-  /// damaged write that was never acknowledged must not replace the others' older content. If this
-  /// replica may have acknowledged the write and lost it, its own older content is no evidence.
+  /// damaged write that was never acknowledged must not replace the others' older content.
   [[nodiscard]] bool is_block_lost(LayerId layer_id, BlockIndex index) const {
     const Version version = source_image_.get_layer(layer_id)[index].version;
     const auto has_content = [&](const ChunkImage& image, BlockContent content) {
@@ -217,9 +209,6 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
       return block.version == version && block.content == content;
     };
     const auto is_unusable = [&](ServerId server_id) {
-      if (server_id == context_.options.server_id) {
-        return context_.may_lack_acknowledged_write(request_.key);
-      }
       const auto image = member_images_.find(server_id);
       return image == member_images_.end() ? server_id == request_.source_id
                                            : has_content(image->second, BlockContent::kUnknown);
@@ -302,7 +291,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     fragment.layer_id = step->layer_id;
     get_store().merge_fragment(partition_id_, request_.key, std::move(fragment),
                                choose_space_policy(*step), get_io_context(request_.urgency),
-                               make_store_continuation(&ChunkMerge::finish_step));
+                               make_continuation(&ChunkMerge::finish_step));
   }
 
   void finish_step() {
@@ -327,8 +316,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   void adopt_seal(std::vector<ChunkFragment> layers) {
     KOBALT_CHECK(source_seal_ > own_image_.get_seal() && running_step_count_ == 0);
     get_store().adopt_seal(partition_id_, request_.key, source_seal_, std::move(layers),
-                           request_.space_policy,
-                           make_store_continuation(&ChunkMerge::finish_steps));
+                           request_.space_policy, make_continuation(&ChunkMerge::finish_steps));
   }
 
   [[nodiscard]] DiskStore& get_store() const { return context_.get_store(partition_id_); }
@@ -430,29 +418,12 @@ void merge_from_sources(const ReplicaContext& context, ChunkMergeRequest request
       });
 }
 
-MergeOutcome classify_unreachable_source(const ReplicaContext& context, ServerId source_id) {
-  return context.peers.is_given_up(source_id) ? MergeOutcome::kSourceLost
-                                              : MergeOutcome::kSourceUnusable;
-}
-
-bool satisfies_recovery(const ReplicaContext& context, RecoveryState recovery,
-                        const SourceErrors& errors) {
-  return std::ranges::all_of(errors, [&](const SourceError& failure) {
-    return satisfies_recovery(recovery,
-                              classify_merge_error(context, failure.source_id, failure.error));
-  });
-}
-
 MergeOutcome classify_merge_error(const ReplicaContext& context, ServerId source_id,
                                   const Error& error) {
-  if (error.code == ErrorCode::kRecovering) {
-    return MergeOutcome::kSourceLost;
-  }
-  if (context.peers.is_unreachable(source_id)) {
-    return classify_unreachable_source(context, source_id);
-  }
   // A full disk that could never finish its recovery would stop serving what it holds.
-  const bool is_unusable = error.code == ErrorCode::kCorrupted || error.code == ErrorCode::kNoSpace;
+  const bool is_unusable =
+      error.code == ErrorCode::kCorrupted || error.code == ErrorCode::kNoSpace ||
+      error.code == ErrorCode::kRecovering || context.peers.is_unreachable(source_id);
   return is_unusable ? MergeOutcome::kSourceUnusable : MergeOutcome::kInterrupted;
 }
 

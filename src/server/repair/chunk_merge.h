@@ -34,13 +34,6 @@ using SourceErrors = std::vector<SourceError>;
 void merge_from_sources(const ReplicaContext& context, ChunkMergeRequest request,
                         MemberList source_ids, absl::AnyInvocable<void(SourceErrors)> callback);
 
-MergeOutcome classify_unreachable_source(const ReplicaContext& context, ServerId source_id);
-
-/// Returns whether the merges that ended with `errors` settle what `recovery` needs of their
-/// sources.
-bool satisfies_recovery(const ReplicaContext& context, RecoveryState recovery,
-                        const SourceErrors& errors);
-
 /// Classifies a failed merge from `source_id`.
 MergeOutcome classify_merge_error(const ReplicaContext& context, ServerId source_id,
                                   const Error& error);

@@ -62,29 +62,28 @@ void ChunkRepairer::start_recoveries(RecoveryQueue& queue) {
 
 void ChunkRepairer::recover_chunk(const ChunkKey& key, RecoveryState recovery, Urgency urgency,
                                   Task done) {
-  MemberList source_ids;
-  SourceErrors skipped_sources;
-  for (const ServerId member_id : list_other_members(context_, key)) {
-    // Waiting for an unreachable member's timeout would add nothing to what is known of it.
-    if (satisfies_recovery(recovery, MergeOutcome::kSourceLost) &&
-        context_.peers.is_unreachable(member_id)) {
-      skipped_sources.push_back({member_id, {ErrorCode::kUnavailable, "unreachable"}});
-    } else {
-      source_ids.push_back(member_id);
-    }
+  MemberList source_ids = list_other_members(context_, key);
+  // Waiting for an unreachable member's timeout would add nothing to what is known of it.
+  if (satisfies_recovery(recovery, MergeOutcome::kSourceUnusable)) {
+    source_ids.erase(std::remove_if(source_ids.begin(), source_ids.end(),
+                                    [&](ServerId id) { return context_.peers.is_unreachable(id); }),
+                     source_ids.end());
   }
   const PartitionId partition_id = context_.locate_chunk(key);
   const bool has_dropped_writes = context_.get_store(partition_id).has_dropped_writes(key);
+  const bool asks_every_member = source_ids.size() == list_other_members(context_, key).size();
   auto finish = [=, this,
                  precondition = ChunkPrecondition(context_, key, context_.view.get_epoch()),
-                 done = std::move(done)](SourceErrors errors) mutable {
+                 done = std::move(done)](const SourceErrors& errors) mutable {
     if (!precondition.check_unchanged()) {
       done();
       return;
     }
-    errors.insert(errors.end(), skipped_sources.begin(), skipped_sources.end());
-    if (const RecoveryState needed = context_.get_volume_recovery(partition_id, key.volume_id);
-        needed != RecoveryState::kNone && satisfies_recovery(context_, needed, errors)) {
+    if (context_.partitions.get_recovery(partition_id) != RecoveryState::kNone &&
+        std::ranges::all_of(errors, [&](const SourceError& failure) {
+          return satisfies_recovery(
+              recovery, classify_merge_error(context_, failure.source_id, failure.error));
+        })) {
       context_.partitions.mark_chunk_recovered(key);
     }
     if (!has_dropped_writes) {
@@ -94,18 +93,15 @@ void ChunkRepairer::recover_chunk(const ChunkKey& key, RecoveryState recovery, U
     context_.get_store(partition_id)
         .resolve_dropped_writes(
             key, context_.view.get_layer_map(key.volume_id),
-            satisfies_recovery(context_, RecoveryState::kUnverified, errors),
+            asks_every_member && has_every_source_answered(errors),
             context_.lifetime.guard(
-                [this, done = std::move(done)](const Result<void>& /*result*/) mutable {
-                  context_.partitions.invalidate_report();
-                  done();
-                }));
+                [done = std::move(done)](const Result<void>& /*result*/) mutable { done(); }));
   };
-  merge_from_sources(context_,
-                     {key, 0, context_.view.get_epoch(), urgency,
-                      context_.may_lack_acknowledged_write(key) ? SpacePolicy::kUseReserveOrOmitData
-                                                                : SpacePolicy::kKeepReserve},
-                     std::move(source_ids), std::move(finish));
+  merge_from_sources(
+      context_,
+      {key, 0, context_.view.get_epoch(), urgency,
+       has_dropped_writes ? SpacePolicy::kUseReserveOrOmitData : SpacePolicy::kKeepReserve},
+      std::move(source_ids), std::move(finish));
 }
 
 void ChunkRepairer::merge_for_seal(const ChunkKey& key, MemberList source_ids,

@@ -62,7 +62,9 @@ void ChunkSource::call_source(Method<Request, Reply> method, Request request,
                               std::uint64_t data_bytes) const {
   *request.mutable_chunk() = encode_chunk_id(key_);
   request.set_layer_map_revision(layer_map_revision_);
-  request.set_awaits_offline_disk(context_.may_lack_acknowledged_write(key_));
+  const PartitionId partition_id = context_.locate_chunk(key_);
+  request.set_awaits_offline_disk(context_.partitions.has_copy(partition_id) &&
+                                  context_.get_store(partition_id).has_dropped_writes(key_));
   // The source refuses an old revision as a stale epoch, and would refuse every repetition.
   auto is_obsolete = [&view = context_.view, volume_id = key_.volume_id,
                       revision = layer_map_revision_] {

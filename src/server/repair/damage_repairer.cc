@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "server/repair/chunk_source.h"
-
 namespace kobalt {
 namespace {
 
@@ -28,6 +26,13 @@ std::vector<BlockRange> list_slot_ranges(SlotMask slots) {
 }
 
 }  // namespace
+
+bool has_every_source_answered(const SourceErrors& errors) {
+  return std::ranges::all_of(errors, [](const SourceError& failure) {
+    return failure.error.code == ErrorCode::kCorrupted ||
+           failure.error.code == ErrorCode::kRecovering;
+  });
+}
 
 DamageRepairer::DamageRepairer(const ReplicaContext& context)
     : context_(context), attempt_timer_(context.loop), poll_timer_(context.loop) {
@@ -124,10 +129,7 @@ void DamageRepairer::poll_stores() {
           !context_.view.is_deleted(chunk.key.volume_id)) {
         chunks.push_back(chunk);
       } else {
-        store.resolve_dropped_writes(
-            chunk.key, {}, true, context_.lifetime.guard([this](const Result<void>& /*result*/) {
-              context_.partitions.invalidate_report();
-            }));
+        store.resolve_dropped_writes(chunk.key, {}, true, [](const Result<void>& /*result*/) {});
       }
     }
     for (const ListedChunk& chunk : chunks) {
@@ -218,27 +220,21 @@ void DamageRepairer::merge_from_members(const ChunkKey& key) {
   if (DamagedChunk& chunk = chunks_.at(key); std::exchange(chunk.loss, std::nullopt)) {
     chunk.unrepairable_ranges.clear();
   }
-  merge_from_sources(
-      context_, {key, 0, context_.view.get_epoch(), Urgency::kUrgent},
-      list_other_members(context_, key),
-      [this, key, precondition = ChunkPrecondition(context_, key, context_.view.get_epoch())](
-          const SourceErrors& errors) {
-        resolve_dropped_writes(key, errors, precondition.check_unchanged().has_value());
-      });
+  merge_from_sources(context_, {key, 0, context_.view.get_epoch(), Urgency::kUrgent},
+                     list_other_members(context_, key), [this, key](const SourceErrors& errors) {
+                       resolve_dropped_writes(key, errors);
+                     });
 }
 
-void DamageRepairer::resolve_dropped_writes(const ChunkKey& key, const SourceErrors& errors,
-                                            bool are_members_unchanged) {
+void DamageRepairer::resolve_dropped_writes(const ChunkKey& key, const SourceErrors& errors) {
   const bool has_every_member_answered = std::ranges::all_of(
       errors,
       [](const SourceError& failure) { return failure.error.code == ErrorCode::kCorrupted; });
   DiskStore* store = find_store(key);
   if (store != nullptr && store->has_dropped_writes(key)) {
     store->resolve_dropped_writes(
-        key, context_.view.get_layer_map(key.volume_id),
-        are_members_unchanged && satisfies_recovery(context_, RecoveryState::kUnverified, errors),
+        key, context_.view.get_layer_map(key.volume_id), has_every_source_answered(errors),
         context_.lifetime.guard([=, this](const Result<void>& /*result*/) {
-          context_.partitions.invalidate_report();
           check_unknown_blocks(key, has_every_member_answered);
         }));
   } else if (store != nullptr) {

@@ -15,6 +15,10 @@
 
 namespace kobalt {
 
+/// Returns whether the merges that ended with `errors` took all that their sources can supply. One
+/// without a usable copy supplies nothing, and may never get a copy again.
+bool has_every_source_answered(const SourceErrors& errors);
+
 /// Repairs the chunks that have an unknown block (rule R1), a lost slot or a dropped write (rule
 /// R10). Digests show none of them, so no comparison would find them. A chunk is tried with growing
 /// delays until it is intact, and its partition counts as incomplete meanwhile.
@@ -72,8 +76,7 @@ class DamageRepairer {
   void restore_slots(const ChunkKey& key, ChunkInspection inspection);
   void handle_restoration(const ChunkKey& key, SlotRestoration::Outcome outcome);
   void merge_from_members(const ChunkKey& key);
-  void resolve_dropped_writes(const ChunkKey& key, const SourceErrors& errors,
-                              bool are_members_unchanged);
+  void resolve_dropped_writes(const ChunkKey& key, const SourceErrors& errors);
   void check_unknown_blocks(const ChunkKey& key, bool has_every_member_answered);
   void finish_attempt(const ChunkKey& key, bool is_intact);
 

@@ -125,8 +125,6 @@ MergeOutcome classify_source(proto::CopyState state) {
       return MergeOutcome::kMergedFromVoter;
     case proto::COPY_RECOVERING:
       return MergeOutcome::kMergedFromRecovering;
-    case proto::COPY_FAILED:
-      return MergeOutcome::kSourceLost;
     default:
       return MergeOutcome::kSourceUnusable;
   }

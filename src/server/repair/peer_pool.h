@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <optional>
@@ -62,11 +61,6 @@ class PeerPool {
   [[nodiscard]] bool is_silent(ServerId peer_id) const;
   /// Whether the peer has answered nothing for long enough to finish recovery without it.
   [[nodiscard]] bool is_unreachable(ServerId peer_id) const;
-  /// See DiskOrders.given_up_server_ids.
-  [[nodiscard]] bool is_given_up(ServerId peer_id) const { return given_up_ids_.contains(peer_id); }
-  void set_given_up_peers(absl::flat_hash_set<std::uint32_t> peer_ids) {
-    given_up_ids_ = std::move(peer_ids);
-  }
 
   /// Returns how long the peer's recent requests took, with a bias to the slowest.
   [[nodiscard]] Duration get_latency(ServerId peer_id) const;
@@ -124,7 +118,6 @@ class PeerPool {
   ClusterView& view_;
   proto::ServerCounters& counters_;
   absl::flat_hash_map<ServerId, Peer> peers_;
-  absl::flat_hash_set<std::uint32_t> given_up_ids_;
   FetchWindow fetch_window_;
   /// By address, so that the requests to a server's previous address still complete.
   std::map<std::string, RpcChannel> channels_;

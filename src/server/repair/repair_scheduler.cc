@@ -251,7 +251,6 @@ void RepairScheduler::finish_comparison(const std::vector<Merge>& merges,
     if (!is_comparable) {
       finish_merge(merge, MergeOutcome::kInterrupted);
     } else if (reply->states(index) == proto::COPY_FAILED ||
-               reply->states(index) == proto::COPY_OFFLINE ||
                reply->digests(index) == own_digests[index] || is_mutated("r11_skip_transfers")) {
       finish_merge(merge, classify_source(reply->states(index)));
     } else if (is_current(merge)) {
@@ -335,8 +334,8 @@ void RepairScheduler::skip_source(ServerId source_id) {
   schedule_retry();
   if (context_.peers.is_unreachable(source_id) && context_.partitions.has_recovering_partition()) {
     for (const PartitionId partition_id : source.delayed_partitions) {
-      update_member(partition_id, source_id, [&](PartitionProgress& progress, std::size_t index) {
-        progress.skip_member(index, classify_unreachable_source(context_, source_id));
+      update_member(partition_id, source_id, [](PartitionProgress& progress, std::size_t index) {
+        progress.skip_member(index);
       });
     }
   }
@@ -391,8 +390,7 @@ RepairScheduler::Priority RepairScheduler::get_priority(PartitionId partition_id
   const PartitionRow& row = context_.get_row(partition_id);
   const bool delays_commit = row.is_moving() && row.replicas.contains(context_.options.server_id) &&
                              !progress.is_synchronized();
-  if (delays_commit || progress.get_recovery() == RecoveryState::kDiskPassed ||
-      progress.get_recovery() == RecoveryState::kUnverified) {
+  if (delays_commit || progress.get_recovery() == RecoveryState::kDiskPassed) {
     return Priority::kQuorum;
   }
   if (progress.is_complete()) {

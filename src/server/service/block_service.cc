@@ -140,8 +140,10 @@ void BlockService::read_blocks(ReadMode mode, Message message, Responder respond
 
 void BlockService::send_reply(Responder& responder, const Disk& disk,
                               const ChunkFragment& fragment) const {
-  const EncodedMetadata metadata =
-      encode_block_reply(context_.get_position(disk), fragment, context_.loop.get_time());
+  const EncodedMetadata metadata = encode_block_reply(
+      context_.get_position(disk), fragment,
+      responder.get_caller().release == Release::kCurrent ? std::optional(context_.loop.get_time())
+                                                          : std::nullopt);
   responder.send_reply(Message{metadata, fragment.data});
 }
 

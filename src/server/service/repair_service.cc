@@ -154,7 +154,7 @@ void RepairService::compare_partition(const proto::ComparePartitionRequest& requ
   }
   proto::ComparePartitionReply reply;
   reply.set_state(get_copy_state(partition_id));
-  if (reply.state() == proto::COPY_FAILED || reply.state() == proto::COPY_OFFLINE) {
+  if (reply.state() == proto::COPY_FAILED) {
     responder.send_reply(reply);
     return;
   }
@@ -261,17 +261,11 @@ void RepairService::hash_blocks(const proto::HashBlocksRequest& request, Respond
 proto::CopyState RepairService::get_copy_state(PartitionId partition_id) const {
   switch (context_.partitions.get_recovery(partition_id)) {
     case RecoveryState::kNone:
-      return context_.partitions.has_dropped_writes(partition_id) ? proto::COPY_RECOVERING
-                                                                  : proto::COPY_VOTING;
+      return proto::COPY_VOTING;
     case RecoveryState::kDiskPassed:
-    case RecoveryState::kUnverified:
       return proto::COPY_RECOVERING;
     case RecoveryState::kDiskFailed:
       break;
-  }
-  if (context_.assignment.find_disk(partition_id) == nullptr && context_.has_offline_disk() &&
-      !is_mutated("r10_offline_copy_counts_as_lost")) {
-    return proto::COPY_OFFLINE;
   }
   return is_mutated("r10_merge_from_failed_disk") ? proto::COPY_RECOVERING : proto::COPY_FAILED;
 }
@@ -296,7 +290,8 @@ Result<DiskStore*> RepairService::admit_chunk_request(const Request& request) co
   }
   if (context_.partitions.get_chunk_recovery(partition_id, key) == RecoveryState::kDiskFailed &&
       !is_mutated("r10_merge_from_failed_disk")) {
-    if (request.awaits_offline_disk() && get_copy_state(partition_id) == proto::COPY_OFFLINE) {
+    if (request.awaits_offline_disk() && context_.assignment.find_disk(partition_id) == nullptr &&
+        context_.has_offline_disk()) {
       return make_error(ErrorCode::kIoError,
                         "server {} may have partition_id={} on an offline disk",
                         context_.options.server_id, partition_id);

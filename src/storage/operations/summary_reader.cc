@@ -93,13 +93,6 @@ void SummaryReader::get_partition_digests(std::vector<PartitionId> partition_ids
               });
 }
 
-void SummaryReader::wait_for_mutations(Callback<void> callback) {
-  scheduler_.run_after_mutations([](const ChunkKey& /*key*/) { return true; },
-                                 [this, callback = std::move(callback)]() mutable {
-                                   context_.pipeline.wait_for_all_changes(std::move(callback));
-                                 });
-}
-
 void SummaryReader::list_volume_chunks(const ChunkKey& first_key, ChunkIndex end_chunk_index,
                                        std::size_t max_count,
                                        Callback<std::vector<ListedChunk>> callback) {

@@ -18,7 +18,6 @@ class SummaryReader {
   void list_chunks(std::vector<PartitionId> partition_ids, Callback<ChunkLists> callback);
   void get_partition_digests(std::vector<PartitionId> partition_ids,
                              Callback<std::vector<Digest>> callback);
-  void wait_for_mutations(Callback<void> callback);
   void list_volume_chunks(const ChunkKey& first_key, ChunkIndex end_chunk_index,
                           std::size_t max_count, Callback<std::vector<ListedChunk>> callback);
   [[nodiscard]] std::vector<VolumeId> list_volumes() const;
