@@ -87,7 +87,7 @@ std::string encode_device_config(const Volume& volume) {
 BlockCommand decode_command(const DescriptorChain& chain, const GuestMemory& memory,
                             const Volume& volume, const DiskIdentity& identity) {
   virtio_blk_outhdr header{};
-  if (chain.writable_bytes == 0 || !read_field(chain, memory, 0, header)) {
+  if (!read_field(chain, memory, 0, header)) {
     return kFailedCommand;
   }
   switch (header.type) {

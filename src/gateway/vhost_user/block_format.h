@@ -36,8 +36,8 @@ std::uint64_t get_device_features(const Volume& volume);
 /// Returns the device's configuration space.
 std::string encode_device_config(const Volume& volume);
 
-/// Validates a request, and carries it out unless it needs I/O. The range of an action is nonempty
-/// and lies within the volume.
+/// Validates a request that has a status byte, and carries it out unless it needs I/O. The range of
+/// an action is nonempty and lies within the volume.
 BlockCommand decode_command(const DescriptorChain& chain, const GuestMemory& memory,
                             const Volume& volume, const DiskIdentity& identity);
 

@@ -16,6 +16,12 @@ std::string encode_reply(RequestType type, const std::string& payload) {
          payload;
 }
 
+bool has_own_reply(RequestType type) {
+  return type == RequestType::kGetFeatures || type == RequestType::kGetProtocolFeatures ||
+         type == RequestType::kGetQueueBase || type == RequestType::kGetQueueCount ||
+         type == RequestType::kGetConfig || type == RequestType::kGetMaxRegionCount;
+}
+
 }  // namespace
 
 Connection::Connection(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& identity,
@@ -114,7 +120,15 @@ Result<bool> Connection::receive_missing_bytes() {
 
 void Connection::finish_request(Result<Session::Reply> reply) {
   end_idle_period();
-  if (reply && !*reply && (header_.flags & kNeedReplyFlag) != 0) {
+  const bool needs_status = (header_.flags & kNeedReplyFlag) != 0 && !has_own_reply(header_.type);
+  if (needs_status && !reply && reply.error().code != ErrorCode::kInUse) {
+    // Only the first one, so that a front end cannot flood the log.
+    if (!std::exchange(has_logged_failure_, true)) {
+      spdlog::warn("volume {}: vhost-user request_type={} has failed: {}", identity_.name,
+                   static_cast<std::uint32_t>(header_.type), reply.error().message);
+    }
+    reply = Body{encode_struct(std::uint64_t{1})};
+  } else if (needs_status && reply) {
     // Every field of the configuration space is read-only.
     const std::uint64_t error_code = header_.type == RequestType::kSetConfig ? 1 : 0;
     *reply = Body{encode_struct(error_code)};

@@ -36,6 +36,7 @@ class Connection final : private DescriptorWatcher {
   Result<void> adopt_socket(FileDescriptor socket);
 
   [[nodiscard]] bool is_peer_closed() const;
+  [[nodiscard]] const proto::ClientId& get_client() const { return client_; }
   Session& get_session() { return session_; }
 
  private:
@@ -60,6 +61,7 @@ class Connection final : private DescriptorWatcher {
   absl::AnyInvocable<void(const Connection&)> close_handler_;
   Session session_;
   State state_ = State::kHeader;
+  bool has_logged_failure_ = false;
   Header header_{};
   Body request_;
   /// The part of `header_` or of the payload that has not arrived yet.

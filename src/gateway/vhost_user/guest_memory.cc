@@ -4,72 +4,54 @@
 #include <utility>
 
 namespace kobalt::vhost_user {
-namespace {
 
-constexpr Duration kUnmapDelay = std::chrono::seconds(10);
-
-}  // namespace
-
-GuestMemory::~GuestMemory() {
-  remove_all_regions();
-  unmap_removed_regions();
-}
+GuestMemory::~GuestMemory() { remove_all_regions(); }
 
 Result<void> GuestMemory::add_region(const RegionDescription& description,
                                      const FileDescriptor& file) {
-  const auto has_room = [&] {
-    std::uint64_t free_bytes = kMaxMappedBytes;
-    for (const Region& region : regions_) {
-      free_bytes -= region.description.size_bytes;
-    }
-    return regions_.size() < kMaxRegionCount && description.size_bytes <= free_bytes;
-  };
-  if (!has_room()) {
-    unmap_removed_regions();
+  std::uint64_t free_bytes = kMaxMappedBytes;
+  for (const Region& region : regions_) {
+    free_bytes -= region.description.size_bytes;
   }
-  if (!has_room()) {
+  if (regions_.size() == kMaxRegionCount || description.size_bytes > free_bytes) {
     return make_error(ErrorCode::kProtocolError, "the memory exceeds {} regions or {} bytes",
                       kMaxRegionCount, kMaxMappedBytes);
   }
   return SharedMapping::map_file(file, {description.size_bytes, description.file_offset_bytes},
                                  fault_flag_)
       .map([&](SharedMapping mapping) {
-        // Each device reset sends the same table. A region at the same addresses is unreachable.
-        unmap_regions([&](const Region& region) {
-          return region.is_removed &&
-                 region.description.guest_address == description.guest_address &&
-                 region.description.front_end_address == description.front_end_address &&
-                 region.description.size_bytes <= description.size_bytes;
-        });
         regions_.insert(regions_.begin(), {description, std::move(mapping)});
         ++revision_;
       });
 }
 
-void GuestMemory::remove_region(std::uint64_t guest_address) {
-  for (Region& region : regions_) {
-    region.is_removed |= region.description.guest_address == guest_address;
+Result<void> GuestMemory::remove_region(const RegionDescription& description) {
+  if (!unmap_regions([&](const Region& region) {
+        return region.description.guest_address == description.guest_address &&
+               region.description.front_end_address == description.front_end_address &&
+               region.description.size_bytes == description.size_bytes;
+      })) {
+    return make_error(ErrorCode::kProtocolError,
+                      "no region has guest_address={:#x} front_end_address={:#x} size_bytes={}",
+                      description.guest_address, description.front_end_address,
+                      description.size_bytes);
   }
-  unmap_timer_.start(kUnmapDelay, [this] { unmap_removed_regions(); });
+  return {};
 }
 
 void GuestMemory::remove_all_regions() {
-  for (const Region& region : regions_) {
-    remove_region(region.description.guest_address);
-  }
+  unmap_regions([](const Region& /*region*/) { return true; });
 }
 
-void GuestMemory::unmap_removed_regions() {
-  unmap_regions([](const Region& region) { return region.is_removed; });
-}
-
-void GuestMemory::unmap_regions(absl::FunctionRef<bool(const Region&)> predicate) {
+bool GuestMemory::unmap_regions(absl::FunctionRef<bool(const Region&)> predicate) {
   std::vector<Region> previous = regions_;
-  if (std::erase_if(regions_, predicate) > 0) {
-    ++revision_;
-    // Unmapping the pages of a large guest would stall the loop's other volumes.
-    loop_.run_in_background([regions = std::move(previous)] {}, [] {});
+  if (std::erase_if(regions_, predicate) == 0) {
+    return false;
   }
+  ++revision_;
+  // Unmapping the pages of a large guest would stall the loop's other volumes.
+  loop_.run_in_background([regions = std::move(previous)] {}, [] {});
+  return true;
 }
 
 std::span<std::byte> GuestMemory::find_bytes(std::uint64_t RegionDescription::* base,
@@ -126,6 +108,10 @@ bool GuestMemory::write_bytes(std::span<const GuestRange> ranges, std::uint64_t 
     copy_bytes(source.first(part.size()), part.data());
     source = source.subspan(part.size());
   });
+}
+
+bool GuestMemory::has_byte(std::span<const GuestRange> ranges, std::uint64_t offset_bytes) const {
+  return visit_parts(ranges, offset_bytes, 1, [](ByteSpan /*part*/) {});
 }
 
 }  // namespace kobalt::vhost_user

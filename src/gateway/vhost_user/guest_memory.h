@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "gateway/vhost_user/shared_mapping.h"
-#include "io/timer.h"
+#include "io/event_loop.h"
 
 namespace kobalt::vhost_user {
 
@@ -26,13 +26,12 @@ class GuestMemory {
   /// Keeps one front end from exhausting the gateway's address space.
   static constexpr std::uint64_t kMaxMappedBytes = std::uint64_t{8} << 40;
 
-  explicit GuestMemory(EventLoop& loop) : loop_(loop), unmap_timer_(loop) {}
+  explicit GuestMemory(EventLoop& loop) : loop_(loop) {}
   ~GuestMemory();
 
   Result<void> add_region(const RegionDescription& description, const FileDescriptor& file);
-  /// A front end changes a region by removing and adding it while requests run. So a removed region
-  /// stays mapped for some seconds, and serves the addresses that no other one has.
-  void remove_region(std::uint64_t guest_address);
+  /// No access reaches a removed region, not even that of a running request.
+  Result<void> remove_region(const RegionDescription& description);
   void remove_all_regions();
   /// Changes whenever a result of find_front_end_range may have become invalid.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
@@ -54,12 +53,12 @@ class GuestMemory {
                                 std::span<std::byte> destination) const;
   [[nodiscard]] bool write_bytes(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,
                                  ByteSpan source) const;
+  [[nodiscard]] bool has_byte(std::span<const GuestRange> ranges, std::uint64_t offset_bytes) const;
 
  private:
   struct Region {
     RegionDescription description;
     SharedMapping mapping;
-    bool is_removed = false;
   };
 
   /// Returns the bytes from `address` to the end of its region, or none.
@@ -69,15 +68,14 @@ class GuestMemory {
   template <typename Visitor>
   bool visit_parts(std::span<const GuestRange> ranges, std::uint64_t offset_bytes,
                    std::size_t size_bytes, Visitor visitor) const;
-  void unmap_removed_regions();
-  void unmap_regions(absl::FunctionRef<bool(const Region&)> predicate);
+  /// Returns whether `predicate` has selected any.
+  bool unmap_regions(absl::FunctionRef<bool(const Region&)> predicate);
 
   EventLoop& loop_;
   /// The latest first.
   std::vector<Region> regions_;
   std::uint64_t revision_ = 1;
   FaultFlag fault_flag_ = std::make_shared<std::atomic<bool>>();
-  Timer unmap_timer_;
 };
 
 }  // namespace kobalt::vhost_user

@@ -62,6 +62,8 @@ inline constexpr std::uint64_t kMemorySlotsFeature = make_feature(15);
 
 /// The messages that carry an eventfd have 8 bits for the queue's index.
 inline constexpr std::uint32_t kMaxQueueCount = 256;
+/// Beside that index: the message has no eventfd.
+inline constexpr std::uint64_t kNoDescriptorFlag = 1U << 8;
 inline constexpr std::uint32_t kMaxQueueSize = 32768;
 inline constexpr std::size_t kMaxPayloadBytes = 512;
 

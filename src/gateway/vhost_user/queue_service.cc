@@ -6,6 +6,11 @@
 #include <utility>
 
 namespace kobalt::vhost_user {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(1);
+
+}  // namespace
 
 Result<void> QueueService::start_queue(FileDescriptor kick) {
   if (!queue_) {
@@ -19,6 +24,11 @@ Result<void> QueueService::start_queue(FileDescriptor kick) {
   }
   // The guest may have added requests while no gateway was running.
   schedule_service();
+  is_started_ = true;
+  if (!kick.is_open()) {
+    kick_.reset();
+    return {};
+  }
   // Edge-triggered, so that the counter never has to be read.
   return kick_.emplace(loop_.get_poller(), [this] { schedule_service(); })
       .watch_descriptor(std::move(kick), EPOLLIN | EPOLLET);
@@ -33,6 +43,11 @@ void QueueService::set_call(FileDescriptor call) {
   }
 }
 
+void QueueService::set_error(FileDescriptor error) {
+  error_ = std::move(error);
+  ::fcntl(error_.get_number(), F_SETFL, O_NONBLOCK);
+}
+
 void QueueService::set_enabled(bool is_enabled) {
   is_enabled_ = is_enabled;
   schedule_service();
@@ -40,6 +55,7 @@ void QueueService::set_enabled(bool is_enabled) {
 
 void QueueService::stop_queue(absl::AnyInvocable<void(std::uint16_t)> completion) {
   stop_completion_ = std::move(completion);
+  is_started_ = false;
   kick_.reset();
   schedule_service();
 }
@@ -52,8 +68,9 @@ void QueueService::schedule_service() {
 
 void QueueService::serve_queue() {
   is_service_scheduled_ = false;
+  check_invariants();
   if (queue_) {
-    const bool is_taking = stop_completion_ ? queue_->has_repeated_requests() : is_enabled_;
+    const bool is_taking = is_enabled_ && (!stop_completion_ || queue_->has_repeated_requests());
     const Result<bool> has_more = runner_->start_requests(is_taking && !is_broken_);
     if (queue_->publish_completions()) {
       interrupt_guest();
@@ -64,9 +81,13 @@ void QueueService::serve_queue() {
     runner_->release_completed_writes();
     if (!has_more) {
       break_queue(has_more.error());
+      // The requests that were taken before still run.
+      schedule_service();
     } else if (*has_more) {
       continuation_timer_.start({}, [this] { schedule_service(); });
       return;
+    } else if (is_taking && !is_broken_ && (!kick_ || queue_->needs_polling())) {
+      poll_timer_.start(kPollInterval, [this] { schedule_service(); });
     }
   }
   if (context_.memory.has_faulted()) {
@@ -82,10 +103,18 @@ void QueueService::serve_queue() {
   }
 }
 
+void QueueService::check_invariants() const {
+  KOBALT_CHECK(queue_.has_value() == runner_.has_value());
+  KOBALT_CHECK(is_started_ ? queue_ || is_broken_ : !kick_);
+}
+
 void QueueService::break_queue(const Error& error) {
   if (!context_.memory.has_faulted()) {
     spdlog::warn("volume {}: the guest has broken queue {}: {}", context_.identity.name,
                  settings_.addresses.queue_index, error.message);
+    if (error_.is_open()) {
+      ::eventfd_write(error_.get_number(), 1);
+    }
   }
   is_broken_ = true;
 }

@@ -26,6 +26,9 @@ Result<bool> RequestRunner::start_requests(bool takes_new_requests) {
   std::size_t batch_cost_bytes = 0;
   for (std::size_t step = 0; step < kMaxBatchStepCount && batch_cost_bytes < kMaxBatchCostBytes;
        ++step) {
+    if (delivery_error_) {
+      return tl::unexpected(*std::exchange(delivery_error_, std::nullopt));
+    }
     if (waiting_indexes_.empty()) {
       Result<bool> is_taken = takes_new_requests ? take_request() : false;
       if (!is_taken.value_or(false)) {
@@ -59,6 +62,9 @@ Result<bool> RequestRunner::take_request() {
   Result<bool> is_taken = queue_.take_request(request.chain);
   if (!is_taken.value_or(false)) {
     requests_.release_slot(index);
+  } else if (!context_.memory.has_byte(request.chain.writable_ranges,
+                                       request.chain.writable_bytes - 1)) {
+    finish_request(index, BlockStatus::kIoError, 0);
   } else {
     request.completed_bytes = 0;
     request.command = decode_command(request.chain, context_.memory, context_.executor.get_volume(),
@@ -123,11 +129,18 @@ void RequestRunner::handle_completion(const GuestRequest& piece, Result<GuestRep
 void RequestRunner::finish_request(std::size_t request_index, BlockStatus status,
                                    std::uint64_t written_bytes) {
   const DescriptorChain& chain = requests_[request_index].chain;
-  const bool has_status = context_.memory.write_bytes(
-      chain.writable_ranges, chain.writable_bytes - 1, std::as_bytes(std::span(&status, 1)));
-  // The used length is that of a written prefix, so it excludes a status after unwritten bytes.
-  const bool is_fully_written = has_status && written_bytes + 1 == chain.writable_bytes;
-  queue_.complete_request(chain.head_index, is_fully_written ? written_bytes + 1 : written_bytes);
+  if (context_.memory.write_bytes(chain.writable_ranges, chain.writable_bytes - 1,
+                                  std::as_bytes(std::span(&status, 1)))) {
+    // The used length is that of a written prefix, so it excludes a status after unwritten bytes.
+    const bool is_fully_written = written_bytes + 1 == chain.writable_bytes;
+    queue_.complete_request(chain.head_index, is_fully_written ? written_bytes + 1 : written_bytes);
+  } else {
+    delivery_error_ = {
+        ErrorCode::kProtocolError,
+        fmt::format("the request with head_index={} has no status byte in shared memory; all of "
+                    "the guest's memory must be shared",
+                    chain.head_index)};
+  }
   if (const auto write_id = std::exchange(requests_[request_index].write_id, std::nullopt)) {
     completed_write_ids_.push_back(*write_id);
   }

@@ -33,7 +33,9 @@ class RequestRunner final : private RequestSource {
   ~RequestRunner() override;
 
   /// Starts a bounded amount of work, and returns whether more may be ready. Without
-  /// `takes_new_requests`, it starts only what was taken before. Fails if the queue is broken.
+  /// `takes_new_requests`, it starts only what was taken before. Fails if the queue is broken,
+  /// or a request's status cannot be stored. That request stays pending, because its guest would
+  /// take the status byte's earlier value for the result.
   Result<bool> start_requests(bool takes_new_requests);
   /// Lets the writes start that wait for complete ones. Runs after publish_completions.
   void release_completed_writes();
@@ -65,6 +67,8 @@ class RequestRunner final : private RequestSource {
   /// The requests whose next piece has not started.
   std::deque<std::size_t> waiting_indexes_;
   std::vector<std::uint64_t> completed_write_ids_;
+  /// The next result of start_requests.
+  std::optional<Error> delivery_error_;
   MemoryRetryTimer memory_timer_;
 };
 

@@ -45,6 +45,19 @@ void Server::resume_connection(IdleConnection connection) {
                  connection.client);
 }
 
+bool Server::admit_guest(const proto::ClientId& client) {
+  // The gate cannot distinguish the processes of another pid namespace.
+  for (Connection& other : connections_) {
+    if (other.get_session().has_guest() && !other.is_peer_closed() &&
+        (client.process().pid() == 0 || other.get_client().process().pid() == 0)) {
+      spdlog::warn("volume {}: refusing a client: another connection already runs a guest",
+                   identity_.name);
+      return false;
+    }
+  }
+  return gate_.admit_guest(client);
+}
+
 void Server::add_connection(FileDescriptor socket, FileDescriptor back_end_channel,
                             const proto::ClientId& client) {
   connections_.emplace_back(
@@ -52,7 +65,7 @@ void Server::add_connection(FileDescriptor socket, FileDescriptor back_end_chann
         connections_.remove_if([&](const Connection& other) { return &other == &closed; });
       });
   connections_.back().get_session().set_guest_handler(
-      [this, client] { return volume_.is_read_only() || gate_.admit_guest(client); });
+      [this, client] { return volume_.is_read_only() || admit_guest(client); });
   connections_.back().get_session().set_back_end_channel(std::move(back_end_channel));
   if (!connections_.back().adopt_socket(std::move(socket))) {
     connections_.pop_back();

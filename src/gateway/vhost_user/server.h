@@ -31,6 +31,7 @@ class Server {
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
 
  private:
+  bool admit_guest(const proto::ClientId& client);
   void add_connection(FileDescriptor socket, FileDescriptor back_end_channel,
                       const proto::ClientId& client);
 

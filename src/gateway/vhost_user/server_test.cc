@@ -47,6 +47,13 @@ class VhostUserServerTest : public ::testing::TestWithParam<bool> {
     guest.submit_chain(head);
   }
 
+  void submit_write_with_status(std::uint64_t status_address, std::uint32_t status_bytes) {
+    guest.write_memory(kDataAddress, encode_struct(virtio_blk_outhdr{VIRTIO_BLK_T_OUT, 0, 0}));
+    guest.write_descriptor(0, {kDataAddress, kBlockHeaderBytes + kSectorBytes, Descriptor::kHasNext, 1});
+    guest.write_descriptor(1, {status_address, status_bytes, Descriptor::kIsWritable, 0});
+    guest.submit_chain(0);
+  }
+
   void complete_requests() {
     while (!volume.pending_operations.empty()) {
       volume.complete_all();
@@ -146,6 +153,7 @@ TEST_P(VhostUserServerTest, SurvivesTruncationOfTheGuestsMemory) {
 class MemoryFaultTest : public VhostUserServerTest {
  protected:
   static constexpr GuestRange kData{kMemoryBytes, kSectorBytes};
+  static constexpr RegionDescription kRegion{.guest_address = kMemoryBytes, .size_bytes = kBlockBytes, .front_end_address = kMemoryBytes};
 
   MemoryFaultTest() { add_data_region(); }
 
@@ -156,12 +164,14 @@ class MemoryFaultTest : public VhostUserServerTest {
   void add_data_region() {
     resize_data_file(kBlockBytes);
     ASSERT_EQ(::pwrite(data_file.get_number(), "x", 1, 0), 1);
-    const RegionDescription region{.guest_address = kMemoryBytes,
-                                   .size_bytes = kBlockBytes,
-                                   .front_end_address = kMemoryBytes};
     guest.send_request(RequestType::kAddMemoryRegion,
-                       encode_struct(std::uint64_t{0}) + encode_struct(region),
+                       encode_struct(std::uint64_t{0}) + encode_struct(kRegion),
                        {data_file.get_number()});
+  }
+
+  void remove_data_region() {
+    guest.send_request(RequestType::kRemoveMemoryRegion,
+                       encode_struct(std::uint64_t{0}) + encode_struct(kRegion));
   }
 
   void reconnect_after_close() {
@@ -171,9 +181,9 @@ class MemoryFaultTest : public VhostUserServerTest {
       loop->run_once(std::chrono::milliseconds(10));
     }
     guest.connect_to(server);
-    // The region stays mapped for some seconds after start_device has removed it.
+    guest.configure_device(get_features());
     add_data_region();
-    guest.start_device(get_features());
+    guest.start_queue();
     complete_requests();
   }
 
@@ -210,6 +220,92 @@ TEST_P(MemoryFaultTest, ReadStaysPendingThroughAStopAndIsRepeatedAfterReconnecti
   char first_byte = 0;
   ASSERT_EQ(::pread(data_file.get_number(), &first_byte, 1, 0), 1);
   EXPECT_EQ(first_byte, 'v');
+}
+
+TEST_P(MemoryFaultTest, RunningReadDoesNotWriteToARemovedRegion) {
+  submit_request(0, VIRTIO_BLK_T_IN, 0, kData);
+  remove_data_region();
+  complete_requests();
+  EXPECT_EQ(get_status(0), VIRTIO_BLK_S_IOERR);
+  char first_byte = 0;
+  ASSERT_EQ(::pread(data_file.get_number(), &first_byte, 1, 0), 1);
+  EXPECT_EQ(first_byte, 'x');
+}
+
+TEST_P(MemoryFaultTest, RequestWhoseStatusByteIsRemovedStopsTheQueue) {
+  submit_write_with_status(kMemoryBytes, 1);
+  ASSERT_FALSE(volume.pending_operations.empty());
+  remove_data_region();
+  complete_requests();
+  submit_request(1, VIRTIO_BLK_T_IN, 0);
+  complete_requests();
+  EXPECT_EQ(get_used_count(), 0);
+}
+
+TEST_P(VhostUserServerTest, RequestWithoutASharedStatusByteStopsTheQueueAndSignalsAnError) {
+  const FileDescriptor error(::eventfd(0, EFD_NONBLOCK));
+  guest.send_request(RequestType::kSetQueueError, encode_struct(std::uint64_t{0}),
+                     {error.get_number()});
+  submit_write_with_status(kMemoryBytes, 1);
+  EXPECT_TRUE(volume.pending_operations.empty());
+  eventfd_t error_count = 0;
+  EXPECT_EQ(::eventfd_read(error.get_number(), &error_count), 0);
+  guest.send_request(RequestType::kGetQueueBase, encode_struct(QueueValue{}));
+  EXPECT_NE(guest.receive_bytes(), "");
+  EXPECT_EQ(get_used_count(), 0);
+}
+
+TEST_P(VhostUserServerTest, RequestWithoutAWritableByteIsNotCompleted) {
+  submit_write_with_status(kDataAddress, 0);
+  complete_requests();
+  EXPECT_EQ(get_used_count(), 0);
+}
+
+TEST_P(VhostUserServerTest, StopOfADisabledQueueRunsNoRecoveredWrite) {
+  submit_request(0, VIRTIO_BLK_T_OUT, 0);
+  guest.connect_to(server);
+  complete_requests();
+  guest.start_device(get_features() | kProtocolFeaturesFeature);
+  guest.send_request(RequestType::kGetQueueBase, encode_struct(QueueValue{}));
+  EXPECT_NE(guest.receive_bytes(), "");
+  EXPECT_TRUE(volume.pending_operations.empty());
+
+  guest.send_request(RequestType::kSetQueueBase, encode_struct(QueueValue{0, 1}));
+  guest.start_device(get_features());
+  complete_requests();
+  EXPECT_EQ(get_status(0), VIRTIO_BLK_S_OK);
+}
+
+TEST_P(VhostUserServerTest, StartsAtTheFrontEndsBase) {
+  guest.connect_to(server);
+  submit_request(0, VIRTIO_BLK_T_OUT, 0);
+  submit_request(1, VIRTIO_BLK_T_OUT, 8);
+  guest.send_request(RequestType::kSetQueueBase, encode_struct(QueueValue{0, 1}));
+  guest.start_device(get_features());
+  complete_requests();
+  EXPECT_EQ(get_status(0), kPendingStatus);
+  EXPECT_EQ(get_status(1), VIRTIO_BLK_S_OK);
+  guest.send_request(RequestType::kGetQueueBase, encode_struct(QueueValue{}));
+  EXPECT_TRUE(guest.receive_bytes().ends_with(encode_struct(QueueValue{0, 2})));
+}
+
+TEST_P(VhostUserServerTest, PollsAQueueWithoutAKickDescriptor) {
+  guest.send_request(RequestType::kSetQueueKick, encode_struct(kNoDescriptorFlag));
+  submit_request(0, VIRTIO_BLK_T_OUT, 0);
+  for (int count = 0; count < 100 && volume.pending_operations.empty(); ++count) {
+    loop->run_once(std::chrono::milliseconds(10));
+  }
+  complete_requests();
+  EXPECT_EQ(get_status(0), VIRTIO_BLK_S_OK);
+}
+
+TEST_P(VhostUserServerTest, AnswersFailedMessagesAndContinues) {
+  guest.send_request(RequestType::kGetConfig, encode_struct(std::array<std::uint32_t, 5>{252, 8}));
+  EXPECT_EQ(guest.receive_bytes().size(), sizeof(Header));
+  const Header header{RequestType::kSetQueueSize, kVersion | kNeedReplyFlag, sizeof(QueueValue)};
+  guest.send_bytes(encode_struct(header) + encode_struct(QueueValue{kMaxQueueCount, 1}));
+  EXPECT_TRUE(guest.receive_bytes().ends_with(encode_struct(std::uint64_t{1})));
+  EXPECT_EQ(server.get_connection_count(), 1U);
 }
 
 TEST_P(VhostUserServerTest, SecondDeviceOnQemusConnectionGetsTheSameProtocolFeatures) {

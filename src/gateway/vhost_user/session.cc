@@ -84,10 +84,10 @@ Result<Session::Reply> Session::answer_query(RequestType type, ByteReader& reade
       // region only once, but QEMU 7.2 does not notice a new gateway while its guest is paused.
       // A device that QEMU adds again finds the owner set, but only QEMU has a back-end channel.
       has_memory_slots_ = has_owner_ && !back_end_channel_.is_open();
-      if (!has_memory_slots_ && !guest_handler_()) {
-        return make_error(ErrorCode::kInUse, "the guest was refused");
+      if (has_memory_slots_) {
+        return make_number_reply(kProtocolFeatures | kMemorySlotsFeature);
       }
-      return make_number_reply(kProtocolFeatures | (has_memory_slots_ ? kMemorySlotsFeature : 0));
+      return admit_guest().map([] { return make_number_reply(kProtocolFeatures); });
     case RequestType::kGetQueueCount:
       return make_number_reply(kMaxQueueCount);
     case RequestType::kGetMaxRegionCount:
@@ -106,23 +106,21 @@ Result<void> Session::configure_device(RequestType type, ByteReader& reader, Bod
       return {};
     case RequestType::kResetOwner:
     case RequestType::kSetProtocolFeatures:
-    case RequestType::kSetQueueError:
     case RequestType::kSetConfig:
       return {};
     case RequestType::kSetFeatures:
       return set_features(reader.read_fixed<std::uint64_t>());
     case RequestType::kSetMemoryTable:
-      return set_memory_table(reader, request);
+      return admit_guest().and_then([&] { return set_memory_table(reader, request); });
     case RequestType::kAddMemoryRegion:
       reader.read_fixed<std::uint64_t>();
-      return memory_.add_region(read_struct<RegionDescription>(reader), take_descriptor(request));
+      return add_region(read_struct<RegionDescription>(reader), take_descriptor(request));
     case RequestType::kRemoveMemoryRegion:
       reader.read_fixed<std::uint64_t>();
-      memory_.remove_region(read_struct<RegionDescription>(reader).guest_address);
-      return {};
+      return memory_.remove_region(read_struct<RegionDescription>(reader));
     case RequestType::kSetBackEndChannel:
       back_end_channel_ = take_descriptor(request);
-      return {};
+      return admit_guest();
     default:
       return configure_queue(type, reader, request);
   }
@@ -131,7 +129,7 @@ Result<void> Session::configure_device(RequestType type, ByteReader& reader, Bod
 Result<void> Session::configure_queue(RequestType type, ByteReader& reader, Body& request) {
   // Every such payload starts with the queue's index.
   auto queue_index = ByteReader(reader).read_fixed<std::uint32_t>();
-  if (type == RequestType::kSetQueueKick || type == RequestType::kSetQueueCall) {
+  if (type == RequestType::kSetQueueKick || type == RequestType::kSetQueueCall || type == RequestType::kSetQueueError) {
     queue_index %= kMaxQueueCount;
   }
   const Result<QueueService*> found = find_queue(queue_index);
@@ -155,7 +153,15 @@ Result<void> Session::configure_queue(RequestType type, ByteReader& reader, Body
     case RequestType::kSetQueueCall:
       queue.set_call(take_descriptor(request));
       return {};
+    case RequestType::kSetQueueError:
+      queue.set_error(take_descriptor(request));
+      return {};
     case RequestType::kSetQueueKick:
+      if (request.descriptors.empty() &&
+          (reader.read_fixed<std::uint64_t>() & kNoDescriptorFlag) == 0) {
+        return make_error(ErrorCode::kProtocolError, "queue_index={} got no kick descriptor",
+                          queue_index);
+      }
       queue.get_settings().has_event_index = (features_ & kEventIndexFeature) != 0;
       if ((features_ & kProtocolFeaturesFeature) == 0) {
         queue.set_enabled(true);
@@ -166,6 +172,17 @@ Result<void> Session::configure_queue(RequestType type, ByteReader& reader, Body
     default:
       return make_error(ErrorCode::kProtocolError, "the request is not supported");
   }
+}
+
+Result<void> Session::admit_guest() {
+  has_guest_ = has_guest_ || guest_handler_();
+  return has_guest_ ? Result<void>() : make_error(ErrorCode::kInUse, "the guest was refused");
+}
+
+Result<void> Session::add_region(const RegionDescription& region, const FileDescriptor& file) {
+  // A front end without a guest, such as libblkio, has only its own addresses.
+  return (region.guest_address == region.front_end_address ? Result<void>() : admit_guest())
+      .and_then([&] { return memory_.add_region(region, file); });
 }
 
 Result<void> Session::set_features(std::uint64_t features) {
@@ -195,17 +212,17 @@ Result<void> Session::set_memory_table(ByteReader& reader, const Body& request) 
   return result;
 }
 
-Result<Session::Reply> Session::read_config(ByteReader& reader) {
+Session::Reply Session::read_config(ByteReader& reader) {
   const auto range = read_struct<ConfigRange>(reader);
   if (std::uint64_t{range.offset_bytes} + range.size_bytes > kMaxConfigBytes) {
-    return make_error(ErrorCode::kProtocolError, "the configuration space has only {} bytes",
-                      kMaxConfigBytes);
+    // An empty payload reports the error.
+    return Body();
   }
   const Volume& volume = context_.executor.get_volume();
   reported_size_bytes_ = volume.get_size_bytes();
   std::string config = encode_device_config(volume);
   config.resize(kMaxConfigBytes);
-  return Reply(Body{encode_struct(range) + config.substr(range.offset_bytes, range.size_bytes)});
+  return Body{encode_struct(range) + config.substr(range.offset_bytes, range.size_bytes)};
 }
 
 void Session::schedule_size_report() {

@@ -19,18 +19,19 @@ class Session {
   Session(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& identity,
           Task fault_handler);
 
-  /// Runs when the front end turns out to be QEMU, and returns whether that may use the device.
+  /// Runs when the front end turns out to run a guest, and returns whether it may.
   using GuestHandler = absl::AnyInvocable<bool()>;
   void set_guest_handler(GuestHandler handler) { guest_handler_ = std::move(handler); }
 
   /// Handles one request at a time. `callback` may run inside the call, and may destroy the
-  /// session. The session cannot continue after an error.
+  /// session. The session cannot continue after kInUse.
   void handle_request(RequestType type, Body request, Callback<Reply> callback);
 
   /// Whether the device is stopped or stopping, and the front end will send all of its settings
   /// with the next start. A new session that has the same back-end channel can then replace this
   /// one.
   [[nodiscard]] bool is_idle() const { return !has_memory_slots_ && !is_starting_; }
+  [[nodiscard]] bool has_guest() const { return has_guest_; }
   [[nodiscard]] bool has_memory_slots() const { return has_memory_slots_; }
   [[nodiscard]] const FileDescriptor& get_back_end_channel() const { return back_end_channel_; }
   void set_back_end_channel(FileDescriptor channel) { back_end_channel_ = std::move(channel); }
@@ -42,9 +43,11 @@ class Session {
   Result<Reply> answer_query(RequestType type, ByteReader& reader, Body& request);
   Result<void> configure_device(RequestType type, ByteReader& reader, Body& request);
   Result<void> configure_queue(RequestType type, ByteReader& reader, Body& request);
+  Result<void> admit_guest();
+  Result<void> add_region(const RegionDescription& region, const FileDescriptor& file);
   Result<void> set_features(std::uint64_t features);
   Result<void> set_memory_table(ByteReader& reader, const Body& request);
-  Result<Reply> read_config(ByteReader& reader);
+  Reply read_config(ByteReader& reader);
   void report_size();
   void schedule_fault_report();
   /// Whether a queue may still take a request that an earlier gateway has started.
@@ -60,6 +63,7 @@ class Session {
   WriteOrder write_order_;
   DeviceContext context_;
   bool has_owner_ = false;
+  bool has_guest_ = false;
   /// The front end sends each memory region only once.
   bool has_memory_slots_ = false;
   /// It has set the features, with which a start begins, and has stopped no queue since.

@@ -38,6 +38,11 @@ class TestFrontEnd {
   }
 
   void start_device(std::uint64_t features = kVersion1Feature) {
+    configure_device(features);
+    start_queue();
+  }
+
+  void configure_device(std::uint64_t features) {
     const RegionDescription region{.size_bytes = mapping_.get_bytes().size()};
     send_request(RequestType::kSetFeatures, encode_struct(features));
     send_request(RequestType::kSetMemoryTable,
@@ -46,6 +51,9 @@ class TestFrontEnd {
     send_request(RequestType::kSetQueueSize, encode_struct(QueueValue{0, kQueueSize}));
     send_request(RequestType::kSetQueueAddresses,
                  encode_struct(QueueAddresses{0, 0, 0, kUsedAddress, kAvailableAddress}));
+  }
+
+  void start_queue() {
     send_request(RequestType::kSetQueueKick, encode_struct(std::uint64_t{0}),
                  {get_kick_descriptor()});
   }

@@ -50,7 +50,9 @@ Result<Virtqueue> Virtqueue::start_queue(const GuestMemory& memory, const QueueS
   if (!queue.map_rings()) {
     return make_error(ErrorCode::kProtocolError, "a ring is unaligned or outside the memory");
   }
-  return queue.recover_requests().map([&] { return std::move(queue); });
+  return queue.recover_requests().map([&] {
+ queue.skip_to_base();
+ return std::move(queue); });
 }
 
 bool Virtqueue::map_rings() {
@@ -67,7 +69,16 @@ bool Virtqueue::map_rings() {
          !memory_->has_faulted();
 }
 
-// The front end's base is of no use: after a crash it equals the used index.
+// The record overrides an earlier base: after a crash the base equals the used index. A base of 0
+// is the reply to a stop that a restart has interrupted.
+void Virtqueue::skip_to_base() {
+  const std::uint16_t skipped_count = settings_.next_available_index - available_index_;
+  const std::uint16_t available_count = load_field(available_[kIndexField]) - available_index_;
+  if (settings_.next_available_index != 0 && skipped_count <= available_count) {
+    skipped_count_ = skipped_count;
+  }
+}
+
 Result<void> Virtqueue::recover_requests() {
   pending_heads_.resize(settings_.size);
   ring_indexes_.resize(settings_.size);
@@ -146,7 +157,8 @@ Result<bool> Virtqueue::take_request(DescriptorChain& chain) {
     return read_chain(chain).map([] { return true; });
   }
   // The event index already asks the guest to notify the device of the next request.
-  const std::uint16_t available_count = load_field(available_[kIndexField]) - available_index_;
+  const std::uint16_t next_index = get_next_available_index();
+  const std::uint16_t available_count = load_field(available_[kIndexField]) - next_index;
   if (available_count == 0) {
     return false;
   }
@@ -156,7 +168,7 @@ Result<bool> Virtqueue::take_request(DescriptorChain& chain) {
                       available_count, get_pending_count());
   }
   chain.head_index =
-      load_field(available_[kFirstEntryField + (available_index_ & (settings_.size - 1))]);
+      load_field(available_[kFirstEntryField + (next_index & (settings_.size - 1))]);
   return read_chain(chain).map([&] {
     store_used_field(get_entry_field(available_index_) + kLengthHighField, 0);
     store_pending_head(available_index_++, chain.head_index | kUnstartedFlag);

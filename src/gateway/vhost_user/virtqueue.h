@@ -79,7 +79,9 @@ class Virtqueue {
   [[nodiscard]] bool has_repeated_requests() const { return !repeated_heads_.empty(); }
   /// Whether the next request is one that the predecessor had started. Those are taken first.
   [[nodiscard]] bool has_interrupted_requests() const;
-  [[nodiscard]] std::uint16_t get_next_available_index() const { return available_index_; }
+  [[nodiscard]] std::uint16_t get_next_available_index() const { return available_index_ + skipped_count_; }
+  /// Whether the event index lags behind the available ring, so that the guest may not notify.
+  [[nodiscard]] bool needs_polling() const { return skipped_count_ != 0; }
 
  private:
   struct UsedEntry {
@@ -93,6 +95,7 @@ class Virtqueue {
   /// Returns whether the three pointers are valid.
   bool map_rings();
   Result<void> recover_requests();
+  void skip_to_base();
   [[nodiscard]] std::uint16_t load_pending_count() const;
   /// Makes the completions from `previous_index` on visible to the guest.
   void store_used_index(std::uint16_t previous_index);
@@ -117,6 +120,8 @@ class Virtqueue {
 
   std::uint16_t available_index_ = 0;
   std::uint16_t used_index_ = 0;
+  /// The available entries that the front end's base has excluded. available_index_ omits them.
+  std::uint16_t skipped_count_ = 0;
   bool has_published_ = false;
   bool has_missed_notification_ = false;
   /// Trusted copies of the record: the heads by entry, and the ring indexes by head.
