@@ -44,6 +44,15 @@ for _ in sys.stdin:
         print("refused", flush=True)
 """
 
+# Connects the socket that is its standard input, completes the handshake and exits.
+CONNECT_SCRIPT = """
+import socket, struct, sys
+connection = socket.socket(fileno=0)
+connection.connect(sys.argv[1])
+connection.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))
+assert len(connection.recv(28, socket.MSG_WAITALL)) == 28
+"""
+
 
 @contextlib.contextmanager
 def start_client(uri):
@@ -99,8 +108,11 @@ def test_forced_detach_releases_a_dead_gateways_volume_and_revokes_its_client(cl
         assert cluster.query_json("volume", "info", "disk")["holder"] is None
         shutil.rmtree(get_socket_path(uri).parent)
         cluster.start_processes("gateway-1")
-        assert cluster.attach_volume("disk") == uri
-        with start_client(uri):
+        second_uri = cluster.attach_volume("disk", *SECOND_GATEWAY)
+        assert second_uri == uri.replace("/gateway-1/", "/gateway-2/")
+        cluster.run_kobalt("volume", "detach", "disk", *SECOND_GATEWAY)
+        with start_client(cluster.attach_volume("disk")):
+            assert not get_socket_path(uri).exists()
             assert not try_write()
 
 
@@ -118,8 +130,9 @@ def test_renamed_gateway_refuses_the_clients_of_its_former_name(cluster, short_t
             gateway.kill()
             cluster.run_kobalt("volume", "detach", "disk", "--gateway", "former", "--force")
             with start_gateway(write_machine_config(cluster, "renamed", short_tmp_path)):
-                assert attach_volume("renamed") == uri
-                write_range(connect_nbd(uri), 0, NEW_BLOCK)
+                write_range(connect_nbd(attach_volume("renamed")), 0, NEW_BLOCK)
+                with pytest.raises(nbd.Error):
+                    connect_nbd(uri)
                 assert not try_write()
 
 
@@ -131,16 +144,45 @@ def test_address_is_stable_while_no_stale_client_has_it(cluster):
         cluster.kill_processes("gateway-1")
         cluster.start_processes("gateway-1")
         assert try_write()
-    reboot_gateway(cluster, "gateway-1")
-    with start_client(uri):
-        assert cluster.query_json("volume", "info", "renamed")["address"] == uri
     cluster.run_kobalt("volume", "detach", "renamed")
     assert cluster.query_json("volume", "info", "renamed")["address"] is None
     assert cluster.attach_volume("renamed") == uri
+    reboot_gateway(cluster, "gateway-1")
+    with start_client(uri):
+        assert cluster.query_json("volume", "info", "renamed")["address"] == uri
 
     second_uri = cluster.attach_volume("renamed", "--migrate", *SECOND_GATEWAY)
     assert second_uri == uri.replace("/gateway-1/", "/gateway-2/")
     assert read_range(connect_nbd(second_uri), 0, BLOCK_BYTES) == OLD_BLOCK
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_detach_under_a_passed_socket_changes_the_address(cluster, has_crashed):
+    uri = cluster.create_and_attach_volume(VOLUME_BYTES)
+    with socket.socket(socket.AF_UNIX) as connection:
+        command = [sys.executable, "-c", CONNECT_SCRIPT, get_socket_path(uri)]
+        subprocess.run(command, stdin=connection, check=True)
+        if has_crashed:
+            cluster.kill_processes("gateway-1")
+            cluster.start_processes("gateway-1")
+        cluster.run_kobalt("volume", "detach", "disk")
+        assert cluster.attach_volume("disk") != uri
+
+
+@pytest.mark.parametrize("is_migration", [False, True])
+def test_former_client_is_served_only_at_the_new_address(cluster, is_migration):
+    uri = cluster.create_and_attach_volume(VOLUME_BYTES)
+    handle = connect_nbd(uri)
+    write_range(handle, 0, OLD_BLOCK)
+    cluster.attach_volume("disk", "--migrate", *SECOND_GATEWAY)
+    cluster.run_kobalt("volume", "detach", "disk")
+    if not is_migration:
+        cluster.run_kobalt("volume", "detach", "disk", *SECOND_GATEWAY)
+    new_uri = cluster.attach_volume("disk", "--migrate")
+    cluster.kill_processes("gateway-1")
+    cluster.start_processes("gateway-1")
+    assert read_range(connect_nbd(new_uri), 0, BLOCK_BYTES) == OLD_BLOCK
+    assert not get_socket_path(uri).exists()
 
 
 def test_tcp_export_needs_its_secret_name(cluster):

@@ -36,6 +36,7 @@ GatewayNode::GatewayNode(Environment& environment, std::string host, std::string
     : Node(environment, std::move(host)) {
   identity_.set_name(std::move(gateway_name));
   identity_.set_hardware_id(std::move(hardware_id));
+  identity_.set_boot_id(std::hash<std::string>()(get_host()));
   delete_runtime_directory();
 }
 
@@ -55,11 +56,11 @@ proto::ProcessId GatewayNode::start_client_process() {
 }
 
 bool GatewayNode::is_running(const proto::ProcessId& process) const {
-  return pids_.contains(process.pid());
+  return process.pid() == 0 || pids_.contains(process.pid());
 }
 
 bool GatewayNode::predates_directory(const proto::ProcessId& process) const {
-  return process.start_time() < directory_creation_time_;
+  return process.pid() != 0 && process.start_time() < directory_creation_time_;
 }
 
 std::weak_ptr<GatewayNode::Endpoint> GatewayNode::connect_client(const std::string& address,
@@ -93,6 +94,7 @@ void GatewayNode::destroy_components() {
 
 void GatewayNode::drop_volatile_caches() {
   pids_.clear();
+  identity_.set_boot_id(identity_.boot_id() + 1);
   delete_runtime_directory();
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <list>
+#include <set>
 
 #include "simulation/hypervisor_fleet.h"
 #include "simulation/scenario_steps.h"
@@ -50,11 +51,19 @@ class AccessChecker {
   }
 
  private:
+  enum class ClientKind : std::uint8_t {
+    kVisible,
+    /// In another pid namespace.
+    kInvisible,
+    /// A new process makes each connection and exits, as for the kernel's NBD client.
+    kPassedSocket,
+  };
+
   struct CheckedClient : ReconnectingClient {
     /// The attachment to which it connected has ended.
     bool is_stale = false;
-    /// The access token must have been replaced since, so the process may open a new address.
-    bool may_reopen = false;
+    /// No other entry stands for its process.
+    bool may_reopen = true;
   };
 
   void attach_volume(GatewayNode& node) {
@@ -63,30 +72,31 @@ class AccessChecker {
             ? proto::ATTACH_FORCE
             : random_.choose_value({proto::ATTACH_EXCLUSIVE, proto::ATTACH_HANDOVER});
     new_address_ = run_command(node, fleet_.make_attach(mode, has_tcp_));
+    if (revoked_nodes_.contains(&node)) {
+      stable_address_.clear();
+    }
     if (mode == proto::ATTACH_FORCE) {
       stable_address_.clear();
-      for (CheckedClient& client : clients_) {
-        client.may_reopen |= !new_address_.empty();
-      }
     }
     if (!new_address_.empty() && !has_tcp_) {
-      require_condition(stable_address_.empty() || stable_address_ == new_address_,
+      const bool may_differ = revoked_nodes_.contains(&node);
+      require_condition(may_differ || stable_address_.empty() || stable_address_ == new_address_,
                         "the address is stable, and equal on both hypervisors");
-      stable_address_ = new_address_;
+      stable_address_ = may_differ ? "" : new_address_;
     }
   }
 
   void detach_volume(GatewayNode& node) {
     run_command(node, fleet_.make_detach());
     simulation_.scheduler.run_for(kSettlingTime);
-    if (!fleet_.fetch_volume().holder().empty()) {
-      return;
+    const bool has_client = std::ranges::any_of(clients_, [&](const CheckedClient& client) {
+      return client.node == &node && !client.is_stale;
+    });
+    if (has_client) {
+      revoked_nodes_.insert(&node);
     }
-    for (CheckedClient& client : clients_) {
-      if (client.node == &node && !client.is_stale) {
-        client.may_reopen = true;
-        stable_address_.clear();
-      }
+    if (revoked_nodes_.contains(&node) && fleet_.fetch_volume().holder().empty()) {
+      stable_address_.clear();
     }
   }
 
@@ -94,8 +104,13 @@ class AccessChecker {
     node.crash_process();
     if (random_.generate_bool(0.3)) {
       node.delete_runtime_directory();
+      revoked_nodes_.insert(&node);
     } else if (random_.generate_bool(0.4)) {
       node.lose_power();
+      if (const proto::VolumeInfo volume = fleet_.fetch_volume();
+          volume.holder() != node.get_name() && volume.standby() != node.get_name()) {
+        revoked_nodes_.erase(&node);
+      }
       clients_.remove_if([&](const CheckedClient& client) {
         return client.node == &node && client.id.has_process();
       });
@@ -105,6 +120,7 @@ class AccessChecker {
   void release_volume(GatewayNode& node) {
     set_separated_from_monitors(simulation_, node, true);
     fleet_.release_volume(node);
+    revoked_nodes_.insert(&node);
     set_separated_from_monitors(simulation_, node, false);
     simulation_.scheduler.run_for(kSettlingTime);
   }
@@ -116,6 +132,11 @@ class AccessChecker {
       }
       if (const auto endpoint = client.connection.lock(); endpoint && random_.generate_bool(0.5)) {
         endpoint->gate.release_client(client.id);
+      } else if (endpoint) {
+        endpoint->gate.record_close(client.id);
+      }
+      if (client.connection.expired() || client_kind_ != ClientKind::kVisible) {
+        revoked_nodes_.insert(&node);
       }
       node.end_client_process(client.id.process());
       return true;
@@ -144,20 +165,30 @@ class AccessChecker {
 
   void add_client(GatewayNode& node) {
     const auto reopened = std::ranges::find_if(clients_, [&](const CheckedClient& client) {
-      return client.node == &node && client.may_reopen && !may_be_refused(client);
+      return client.node == &node && client.is_stale && client.may_reopen &&
+             !may_be_refused(client);
     });
     CheckedClient client{HypervisorFleet::start_client(node, new_address_)};
     if (reopened != clients_.end() && random_.generate_bool(0.5)) {
       client.id = reopened->id;
       reopened->may_reopen = false;
-      // The process has one entry for each address that it has opened.
-      for (CheckedClient& other : clients_) {
-        other.may_reopen &= other.node != &node || !client.id.has_process() ||
-                            other.id.SerializeAsString() != client.id.SerializeAsString();
-      }
     }
-    require_condition(fleet_.try_write(client), "a client can use the address of an attach");
+    require_condition(try_write(client), "a client can use the address of an attach");
     clients_.push_back(client);
+  }
+
+  bool try_write(CheckedClient& client) {
+    const bool is_passed = client.id.has_process() && client_kind_ == ClientKind::kPassedSocket;
+    if (is_passed && client.connection.expired()) {
+      *client.id.mutable_process() = client.node->start_client_process();
+    } else if (client.id.has_process() && client_kind_ == ClientKind::kInvisible) {
+      client.id.mutable_process()->Clear();
+    }
+    const bool is_written = fleet_.try_write(client);
+    if (is_passed) {
+      client.node->end_client_process(client.id.process());
+    }
+    return is_written;
   }
 
   void check_clients() {
@@ -166,7 +197,7 @@ class AccessChecker {
       if (random_.generate_bool(0.5)) {
         continue;
       }
-      if (fleet_.try_write(client)) {
+      if (try_write(client)) {
         require_condition(!client.is_stale, "a client of an ended attachment reaches nothing");
       } else {
         require_condition(client.is_stale || may_be_refused(client),
@@ -183,7 +214,11 @@ class AccessChecker {
   Random& random_;
   HypervisorFleet fleet_;
   bool has_tcp_ = random_.generate_bool(0.3);
+  ClientKind client_kind_ = random_.choose_value(
+      {ClientKind::kVisible, ClientKind::kInvisible, ClientKind::kPassedSocket});
   std::list<CheckedClient> clients_;
+  /// Those whose gateway cannot rule out a client of an ended attachment.
+  std::set<const GatewayNode*> revoked_nodes_;
   /// The result of this step's attach, if any.
   std::string new_address_;
   /// What the next attach must return, or empty if the access token may have been replaced.

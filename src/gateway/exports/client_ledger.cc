@@ -26,19 +26,25 @@ void ClientLedger::inherit_records(const std::optional<proto::LocalExport>& prev
   proto::ClientRecords& clients = *state_.mutable_clients();
   if (previous && is_same_session(*previous, state_)) {
     clients = previous->clients();
-  } else if (previous && previous->access_token() == state_.access_token()) {
+    for (proto::ProcessRecord& record : *clients.mutable_processes()) {
+      record.set_is_inherited(true);
+      // Release 0.2.0 keeps open_count without updating it.
+      record.set_open_count(std::min(record.open_count(), record.connection_count()));
+    }
+  } else if (previous && previous->access_token() == state_.access_token() &&
+             state_.record().session_token() == 0) {
     clients = previous->clients();
     // The monitors have replaced the TCP name if a client may have kept it.
     clients.set_tcp_connection_count(0);
     revoke_processes();
-  } else if (!is_mutated("token_trust_missing_records")) {
+  } else {
     clients.set_complete_since_count(state_.record().revocation_count() + (was_opened ? 1 : 0));
   }
 }
 
 void ClientLedger::revoke_foreign_clients(const proto::LocalExport& foreign) {
   if (state_.has_snapshot_layer() || state_.access_token() == 0 ||
-      foreign.access_token() != state_.access_token() ||
+      state_.record().session_token() != 0 || foreign.access_token() != state_.access_token() ||
       foreign.record().socket_directory() != state_.record().socket_directory()) {
     return;
   }
@@ -58,11 +64,13 @@ Result<void> ClientLedger::admit_client(const proto::ClientId& client) {
   forget_exited_processes();
   proto::ProcessRecord* record = find_record(client.process());
   if (record != nullptr && record->is_revoked()) {
-    return make_error(ErrorCode::kFenced, "pid={} is a client of an attachment that has ended",
+    return make_error(ErrorCode::kFenced,
+                      "pid={} may be a client of an attachment that has ended; detach the volume "
+                      "and attach it again",
                       client.process().pid());
   }
   if (state_.record().revocation_count() > 0 && clients.complete_since_count() > 0 &&
-      host_.predates_directory(client.process())) {
+      state_.record().session_token() == 0 && host_.predates_directory(client.process())) {
     return make_error(ErrorCode::kFenced,
                       "pid={} is older than the gateway's runtime directory, and may be a client "
                       "of an attachment that has ended",
@@ -73,6 +81,10 @@ Result<void> ClientLedger::admit_client(const proto::ClientId& client) {
     *record->mutable_process() = client.process();
   }
   record->set_connection_count(record->connection_count() + 1);
+  // A process that reconnects by itself has not passed its earlier connections on.
+  record->set_open_count(record->is_inherited() ? 1 : record->open_count() + 1);
+  record->clear_is_inherited();
+  check_invariants();
   return {};
 }
 
@@ -98,17 +110,31 @@ void ClientLedger::release_client(const proto::ClientId& client) {
     clients.set_tcp_connection_count(std::max(clients.tcp_connection_count(), 1U) - 1);
   } else if (proto::ProcessRecord* record = find_record(client.process())) {
     KOBALT_CHECK(!record->is_revoked());
+    record_close(client);
     record->set_connection_count(record->connection_count() - 1);
     erase_records([](const auto& other) { return other.connection_count() == 0; });
   }
 }
 
+void ClientLedger::record_close(const proto::ClientId& client) {
+  if (proto::ProcessRecord* record =
+          client.has_process() ? find_record(client.process()) : nullptr) {
+    record->set_open_count(std::max(record->open_count(), 1U) - 1);
+  }
+}
+
+void ClientLedger::check_invariants() const {
+  for (const proto::ProcessRecord& record : state_.clients().processes()) {
+    KOBALT_CHECK(record.is_revoked() || record.open_count() <= record.connection_count());
+  }
+}
+
 proto::ClientReport ClientLedger::build_report() {
+  check_invariants();
   forget_exited_processes();
   const proto::ClientRecords& clients = state_.clients();
   proto::ClientReport report;
-  report.set_has_running_process(
-      !std::ranges::all_of(clients.processes(), &proto::ProcessRecord::is_revoked));
+  report.set_has_running_process(!clients.processes().empty());
   report.set_has_unknown_client(clients.tcp_connection_count() > 0 ||
                                 clients.complete_since_count() >
                                     state_.record().revocation_count());
@@ -120,14 +146,16 @@ bool ClientLedger::is_disposable() const {
 }
 
 void ClientLedger::forget_exited_processes() {
-  erase_records([&](const auto& record) { return !host_.is_running(record.process()); });
+  erase_records([&](const auto& record) {
+    return (record.open_count() == 0 || is_mutated("token_ignore_passed_socket")) &&
+           !host_.is_running(record.process());
+  });
 }
 
 void ClientLedger::revoke_processes() {
-  // One record stands for all invisible processes, so revoking it would refuse every new one.
-  erase_records([](const auto& record) { return record.process().pid() == 0; });
+  // One record stands for all invisible processes, so every new one is refused too.
   for (proto::ProcessRecord& record : *state_.mutable_clients()->mutable_processes()) {
-    record.set_is_revoked(!is_mutated("token_revoke_no_process"));
+    record.set_is_revoked(true);
   }
 }
 

@@ -4,9 +4,10 @@
 
 namespace kobalt {
 
-/// Decides which clients may use an export, and which may still have its address. QEMU reconnects
-/// for as long as it runs, and an idle one only at its next request, so a record ends only with an
-/// explicit disconnect or with its process. See "Access tokens" in docs/gateway.md.
+/// Records which clients may still have an export's address. QEMU reconnects for as long as it
+/// runs, and an idle one only at its next request, so a record ends only with an explicit
+/// disconnect, or once both its connections and its process have ended. It refuses former clients
+/// only where the monitors could not change the address. See "Access tokens" in docs/gateway.md.
 ///
 /// It edits `state.clients`, which the caller saves before it acts on the result.
 class ClientLedger {
@@ -30,6 +31,8 @@ class ClientLedger {
   Result<void> admit_guest(const proto::ClientId& client);
   /// An admitted client has ended one connection explicitly.
   void release_client(const proto::ClientId& client);
+  /// One connection of an admitted client has ended in another way.
+  void record_close(const proto::ClientId& client);
 
   /// Requires that the export admits no more clients.
   proto::ClientReport build_report();
@@ -37,6 +40,7 @@ class ClientLedger {
   [[nodiscard]] bool is_disposable() const;
 
  private:
+  void check_invariants() const;
   void forget_exited_processes();
   void revoke_processes();
   proto::ProcessRecord* find_record(const proto::ProcessId& process);

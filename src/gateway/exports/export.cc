@@ -101,6 +101,15 @@ void Export::release_client(const proto::ClientId& client) {
   save_clients();
 }
 
+void Export::record_close(const proto::ClientId& client) {
+  ledger_.record_close(client);
+  save_clients();
+}
+
+bool Export::has_exited(const proto::ClientId& client) const {
+  return client.has_process() && !host_.is_running(client.process());
+}
+
 void Export::save_clients() {
   if (const Result<void> saved = host_.save_export(state_); !saved) {
     spdlog::warn("volume {}: {}", state_.name(), saved.error().message);

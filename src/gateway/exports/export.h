@@ -52,6 +52,8 @@ class Export final : private ClientGate {
  private:
   [[nodiscard]] bool admit_client(const proto::ClientId& client) override;
   void release_client(const proto::ClientId& client) override;
+  void record_close(const proto::ClientId& client) override;
+  [[nodiscard]] bool has_exited(const proto::ClientId& client) const override;
   bool admit_guest(const proto::ClientId& client) override;
   /// Saves the records if `admission` has succeeded. Returns whether both have.
   bool commit_admission(const Result<void>& admission);

@@ -18,6 +18,10 @@ class ClientGate {
   [[nodiscard]] virtual bool admit_client(const proto::ClientId& client) = 0;
   /// An admitted client has declared that it will not use the connection or open it again.
   virtual void release_client(const proto::ClientId& client) = 0;
+  /// A connection of an admitted client has ended without that, and not by the end of the export.
+  virtual void record_close(const proto::ClientId& /*client*/) {}
+  /// Whether the process that connected is known to have exited.
+  [[nodiscard]] virtual bool has_exited(const proto::ClientId& /*client*/) const { return false; }
   /// An admitted client runs a guest on vhost-user. Returns whether it may.
   [[nodiscard]] virtual bool admit_guest(const proto::ClientId& /*client*/) { return true; }
 };

@@ -76,6 +76,7 @@ Result<void> LinuxHost::lock_directory() {
   return read_text_file("/proc/sys/kernel/random/boot_id").map([&](const std::string& boot_id) {
     const std::string lock = fmt::format("{} {} {}", boot_id, status.st_dev, status.st_ino);
     identity_.set_lock_id(XXH64(lock.data(), lock.size(), 0));
+    identity_.set_boot_id(XXH64(boot_id.data(), boot_id.size(), 0));
   });
 }
 

@@ -281,6 +281,7 @@ void Connection::handle_request_header() {
     state_ = State::kFailed;
   } else if (request->command == Command::kDisconnect) {
     state_ = State::kDisconnecting;
+    has_disconnected_ = true;
     owner_.release_connection(*this);
     // The client may shut down its sending side now, which must not discard the pending replies.
     stream_->set_receive_paused(true);

@@ -89,6 +89,11 @@ class Connection final : private StreamHandler, private RequestSource {
   [[nodiscard]] const proto::ClientId& get_client() const { return client_; }
   [[nodiscard]] bool is_tcp() const { return !client_.has_process(); }
   [[nodiscard]] bool is_admitted() const { return !handshake_; }
+  /// Whether its end is to be reported with ClientGate::record_close.
+  [[nodiscard]] bool belongs_to_process() const {
+    return is_admitted() && !is_tcp() && !has_disconnected_ && !has_outlived_process_;
+  }
+  void mark_process_exited() { has_outlived_process_ = true; }
 
  private:
   enum class State {
@@ -150,6 +155,10 @@ class Connection final : private StreamHandler, private RequestSource {
   State state_ = State::kHandshake;
   bool is_suspended_ = false;
   bool is_abandoned_ = false;
+  /// It has read NBD_CMD_DISC.
+  bool has_disconnected_ = false;
+  /// The socket was passed on, as to the kernel, so an unknown process may reconnect for it.
+  bool has_outlived_process_ = false;
   /// Whether the running call of consume_bytes has looked for closed connections.
   bool has_polled_ = false;
   /// Present until the handshake succeeds.

@@ -6,6 +6,12 @@
 #include <utility>
 
 namespace kobalt::nbd {
+namespace {
+
+constexpr Duration kMinProcessCheckDelay = std::chrono::milliseconds(10);
+constexpr Duration kMaxProcessCheckDelay = std::chrono::seconds(5);
+
+}  // namespace
 
 Server::Server(EventLoop& loop, Volume& volume, ClientGate& gate, std::string volume_name,
                MemoryPool& request_memory, MemoryPool& connection_memory)
@@ -14,7 +20,8 @@ Server::Server(EventLoop& loop, Volume& volume, ClientGate& gate, std::string vo
       gate_(gate),
       volume_name_(std::move(volume_name)),
       executor_(loop, volume, request_memory),
-      connection_memory_(loop, connection_memory) {}
+      connection_memory_(loop, connection_memory),
+      process_check_timer_(loop) {}
 
 void Server::accept_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
                                OutputQuery query_output) {
@@ -42,12 +49,17 @@ void Server::resume_connection(std::unique_ptr<Stream> stream, const proto::NbdS
   }
   if (Connection* connection =
           add_connection(std::move(stream), session.client(), std::move(query_output))) {
+    schedule_process_check(kMinProcessCheckDelay);
     connection->resume_session(session);
   }
 }
 
 void Server::close_connections() {
-  remove_connections_if([](const Connection& /*connection*/) { return true; });
+  remove_connections_if(
+      [](const Connection& connection) { return connection.get_stream().is_peer_closed(); });
+  const std::size_t connection_count = connections_.size();
+  connections_.clear();
+  connection_memory_.release_bytes(connection_count * kReceiveBufferBytes);
 }
 
 void Server::suspend_connections() {
@@ -77,7 +89,29 @@ Connection* Server::add_connection(std::unique_ptr<Stream> stream, const proto::
 }
 
 void Server::remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate) {
-  connection_memory_.release_bytes(connections_.remove_if(predicate) * kReceiveBufferBytes);
+  const std::size_t removed_count = connections_.remove_if([&](const Connection& connection) {
+    const bool is_removed = predicate(connection);
+    if (is_removed && connection.belongs_to_process()) {
+      gate_.record_close(connection.get_client());
+    }
+    return is_removed;
+  });
+  connection_memory_.release_bytes(removed_count * kReceiveBufferBytes);
+}
+
+void Server::schedule_process_check(Duration delay) {
+  process_check_timer_.start(delay, [this, delay] {
+    for (Connection& connection : connections_) {
+      // In this order, because a process closes its own sockets before it has exited.
+      if (connection.belongs_to_process() && gate_.has_exited(connection.get_client()) &&
+          !connection.get_stream().is_peer_closed()) {
+        connection.mark_process_exited();
+      }
+    }
+    if (std::ranges::any_of(connections_, &Connection::belongs_to_process)) {
+      schedule_process_check(std::min(2 * delay, kMaxProcessCheckDelay));
+    }
+  });
 }
 
 bool Server::admit_connection(const Connection& connection) {
@@ -92,6 +126,7 @@ bool Server::admit_connection(const Connection& connection) {
                  volume_name_);
     return false;
   }
+  schedule_process_check(kMinProcessCheckDelay);
   return gate_.admit_client(connection.get_client());
 }
 

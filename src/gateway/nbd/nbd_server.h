@@ -61,6 +61,8 @@ class Server final : private ConnectionOwner {
   Connection* add_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
                              OutputQuery query_output);
   void limit_tcp_handshakes();
+  /// Looks for connections that have outlived their processes, at doubling intervals.
+  void schedule_process_check(Duration delay);
 
   EventLoop& loop_;
   Volume& volume_;
@@ -70,6 +72,7 @@ class Server final : private ConnectionOwner {
   Executor executor_;
   MemoryAccount connection_memory_;
   std::list<Connection> connections_;
+  Timer process_check_timer_;
 };
 
 }  // namespace kobalt::nbd

@@ -24,7 +24,7 @@ Server::Server(LinuxEventLoop& loop, Volume& volume, ClientGate& gate, DiskIdent
 
 void Server::accept_connection(FileDescriptor socket, const proto::ClientId& client) {
   // The new connection may use the same queues as a closed one.
-  connections_.remove_if([](const Connection& connection) { return connection.is_peer_closed(); });
+  remove_connections_if(std::mem_fn(&Connection::is_peer_closed));
   if (connections_.size() == kMaxConnectionCount) {
     spdlog::warn("volume {}: refusing a vhost-user connection beyond the limit of {}",
                  identity_.name, kMaxConnectionCount);
@@ -45,6 +45,21 @@ void Server::resume_connection(IdleConnection connection) {
                  connection.client);
 }
 
+void Server::close_connections() {
+  remove_connections_if(std::mem_fn(&Connection::is_peer_closed));
+  connections_.clear();
+}
+
+void Server::remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate) {
+  connections_.remove_if([&](const Connection& connection) {
+    const bool is_removed = predicate(connection);
+    if (is_removed) {
+      gate_.record_close(connection.get_client());
+    }
+    return is_removed;
+  });
+}
+
 bool Server::admit_guest(const proto::ClientId& client) {
   // The gate cannot distinguish the processes of another pid namespace.
   for (Connection& other : connections_) {
@@ -62,7 +77,7 @@ void Server::add_connection(FileDescriptor socket, FileDescriptor back_end_chann
                             const proto::ClientId& client) {
   connections_.emplace_back(
       loop_, executor_, identity_, client, idle_handler_, [this](const Connection& closed) {
-        connections_.remove_if([&](const Connection& other) { return &other == &closed; });
+        remove_connections_if([&](const Connection& other) { return &other == &closed; });
       });
   connections_.back().get_session().set_guest_handler(
       [this, client] { return volume_.is_read_only() || admit_guest(client); });

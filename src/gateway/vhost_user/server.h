@@ -26,11 +26,12 @@ class Server {
   /// Applies to later connections.
   void set_idle_handler(IdleHandler handler) { idle_handler_ = std::move(handler); }
   /// Running requests get no completion, so a front end repeats them when it has reconnected.
-  void close_connections() { connections_.clear(); }
+  void close_connections();
 
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
 
  private:
+  void remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate);
   bool admit_guest(const proto::ClientId& client);
   void add_connection(FileDescriptor socket, FileDescriptor back_end_channel,
                       const proto::ClientId& client);

@@ -49,7 +49,8 @@ class VhostUserServerTest : public ::testing::TestWithParam<bool> {
 
   void submit_write_with_status(std::uint64_t status_address, std::uint32_t status_bytes) {
     guest.write_memory(kDataAddress, encode_struct(virtio_blk_outhdr{VIRTIO_BLK_T_OUT, 0, 0}));
-    guest.write_descriptor(0, {kDataAddress, kBlockHeaderBytes + kSectorBytes, Descriptor::kHasNext, 1});
+    guest.write_descriptor(
+        0, {kDataAddress, kBlockHeaderBytes + kSectorBytes, Descriptor::kHasNext, 1});
     guest.write_descriptor(1, {status_address, status_bytes, Descriptor::kIsWritable, 0});
     guest.submit_chain(0);
   }
@@ -153,7 +154,8 @@ TEST_P(VhostUserServerTest, SurvivesTruncationOfTheGuestsMemory) {
 class MemoryFaultTest : public VhostUserServerTest {
  protected:
   static constexpr GuestRange kData{kMemoryBytes, kSectorBytes};
-  static constexpr RegionDescription kRegion{.guest_address = kMemoryBytes, .size_bytes = kBlockBytes, .front_end_address = kMemoryBytes};
+  static constexpr RegionDescription kRegion{
+      .guest_address = kMemoryBytes, .size_bytes = kBlockBytes, .front_end_address = kMemoryBytes};
 
   MemoryFaultTest() { add_data_region(); }
 

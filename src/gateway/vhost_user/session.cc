@@ -129,7 +129,8 @@ Result<void> Session::configure_device(RequestType type, ByteReader& reader, Bod
 Result<void> Session::configure_queue(RequestType type, ByteReader& reader, Body& request) {
   // Every such payload starts with the queue's index.
   auto queue_index = ByteReader(reader).read_fixed<std::uint32_t>();
-  if (type == RequestType::kSetQueueKick || type == RequestType::kSetQueueCall || type == RequestType::kSetQueueError) {
+  if (type == RequestType::kSetQueueKick || type == RequestType::kSetQueueCall ||
+      type == RequestType::kSetQueueError) {
     queue_index %= kMaxQueueCount;
   }
   const Result<QueueService*> found = find_queue(queue_index);

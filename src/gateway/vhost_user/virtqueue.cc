@@ -51,8 +51,9 @@ Result<Virtqueue> Virtqueue::start_queue(const GuestMemory& memory, const QueueS
     return make_error(ErrorCode::kProtocolError, "a ring is unaligned or outside the memory");
   }
   return queue.recover_requests().map([&] {
- queue.skip_to_base();
- return std::move(queue); });
+    queue.skip_to_base();
+    return std::move(queue);
+  });
 }
 
 bool Virtqueue::map_rings() {
@@ -167,8 +168,7 @@ Result<bool> Virtqueue::take_request(DescriptorChain& chain) {
                       "available_count={} and pending_count={} exceed the queue's size",
                       available_count, get_pending_count());
   }
-  chain.head_index =
-      load_field(available_[kFirstEntryField + (next_index & (settings_.size - 1))]);
+  chain.head_index = load_field(available_[kFirstEntryField + (next_index & (settings_.size - 1))]);
   return read_chain(chain).map([&] {
     store_used_field(get_entry_field(available_index_) + kLengthHighField, 0);
     store_pending_head(available_index_++, chain.head_index | kUnstartedFlag);

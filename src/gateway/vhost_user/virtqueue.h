@@ -79,7 +79,9 @@ class Virtqueue {
   [[nodiscard]] bool has_repeated_requests() const { return !repeated_heads_.empty(); }
   /// Whether the next request is one that the predecessor had started. Those are taken first.
   [[nodiscard]] bool has_interrupted_requests() const;
-  [[nodiscard]] std::uint16_t get_next_available_index() const { return available_index_ + skipped_count_; }
+  [[nodiscard]] std::uint16_t get_next_available_index() const {
+    return available_index_ + skipped_count_;
+  }
   /// Whether the event index lags behind the available ring, so that the guest may not notify.
   [[nodiscard]] bool needs_polling() const { return skipped_count_ != 0; }
 

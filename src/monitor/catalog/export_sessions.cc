@@ -31,6 +31,25 @@ bool may_have_clients(const proto::ExportRecord& record) {
   return record.clients().has_running_process() || record.clients().has_unknown_client();
 }
 
+bool may_have_socket_clients(const proto::ExportRecord& record) {
+  // select_socket_path has dealt with the records that were lost with a runtime directory.
+  return may_have_clients(record) &&
+         (record.phase() == proto::PHASE_OPEN || record.clients().has_running_process() ||
+          record.session_id() == record.first_session_id());
+}
+
+/// Returns whether a revoked client of `record` could connect to the sender of `request`.
+bool has_revoked_client_at(const proto::ExportRecord& record,
+                           const proto::OpenExportRequest& request) {
+  const proto::GatewayIdentity& sender = request.gateway();
+  const bool has_name = record.gateway().name() == sender.name();
+  if (record.revoked_boot_id() == 0 || sender.boot_id() == 0) {
+    return record.has_revoked_boot_id() && has_name;
+  }
+  return record.revoked_boot_id() == sender.boot_id() &&
+         (has_name || record.socket_directory() == request.settings().socket_directory());
+}
+
 /// Returns what the gateway's next session needs to know of `record`.
 proto::ExportRecord build_ended_record(const proto::ExportRecord& record) {
   proto::ExportRecord ended;
@@ -39,12 +58,17 @@ proto::ExportRecord build_ended_record(const proto::ExportRecord& record) {
   if (!may_have_clients(record) || is_mutated("token_revocation_keeps_tcp_name")) {
     ended.set_tcp_name(record.tcp_name());
   }
+  if (may_have_socket_clients(record) || record.has_revoked_boot_id()) {
+    ended.set_revoked_boot_id(may_have_socket_clients(record) ? record.gateway().boot_id()
+                                                              : record.revoked_boot_id());
+    ended.set_socket_directory(record.socket_directory());
+  }
   return ended;
 }
 
 bool is_redundant(const proto::ExportRecord& record) {
   return record.phase() == proto::PHASE_ENDED && record.revocation_count() == 0 &&
-         record.tcp_name().empty();
+         !record.has_revoked_boot_id() && record.tcp_name().empty();
 }
 
 }  // namespace
@@ -108,6 +132,37 @@ void begin_export_session(const ChangeDraft& draft, proto::VolumeRecord& volume,
   record->clear_attach_token();
 }
 
+void select_socket_path(const ChangeDraft& draft, proto::VolumeRecord& volume,
+                        proto::ExportRecord& record, const proto::OpenExportRequest& request) {
+  if (record.phase() != proto::PHASE_RESERVED) {
+    // Clients outlive their records if the runtime directory is replaced without a reboot.
+    if (!has_lock(record, request.gateway().lock_id()) && request.gateway().boot_id() != 0 &&
+        record.gateway().boot_id() == request.gateway().boot_id() &&
+        !is_mutated("token_trust_missing_records")) {
+      record.set_revoked_boot_id(request.gateway().boot_id());
+    }
+    return;
+  }
+  if (std::ranges::none_of(volume.exports(), [&](const proto::ExportRecord& other) {
+        return has_revoked_client_at(other, request);
+      })) {
+    return;
+  }
+  if (!volume.standby().empty()) {
+    // The other member's guest needs the access token.
+    if (draft.is_enabled(Feature::kAttachmentRecords) &&
+        !is_mutated("token_shared_with_revoked_gateway")) {
+      record.set_session_token(request.proposed_access_token());
+    }
+  } else if (!is_mutated("token_kept_at_revoked_gateway")) {
+    volume.set_access_token(request.proposed_access_token());
+    for (proto::ExportRecord& other : *volume.mutable_exports()) {
+      other.clear_revocation_count();
+      other.clear_revoked_boot_id();
+    }
+  }
+}
+
 void end_export_sessions(proto::VolumeRecord& volume) {
   auto& records = *volume.mutable_exports();
   bool has_running_process = false;
@@ -118,7 +173,7 @@ void end_export_sessions(proto::VolumeRecord& volume) {
     }
   }
   records.erase(std::remove_if(records.begin(), records.end(), is_redundant), records.end());
-  // While a member remains, its guest needs the token. The other gateway refuses the process.
+  // While a member remains, its guest needs the token. See select_socket_path.
   if (volume.holder().empty() && ((has_running_process && !is_mutated("token_kept_by_detach")) ||
                                   records.size() > kMaxEndedRecordCount)) {
     discard_access_token(volume);

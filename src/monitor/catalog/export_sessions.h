@@ -4,6 +4,7 @@
 #include <string>
 
 #include "monitor/state/change_draft.h"
+#include "protocol/messages/gateway.pb.h"
 
 namespace kobalt {
 
@@ -33,6 +34,11 @@ Result<void> check_legacy_address(const ChangeDraft& draft, const proto::VolumeR
 /// effect before the upgrade is finalized, or if the draft's caller knows no access tokens.
 void begin_export_session(const ChangeDraft& draft, proto::VolumeRecord& volume,
                           const std::string& gateway_name, std::uint64_t lock_id);
+
+/// Runs before `request` opens `record`, one of the volume's. Gives a new session a socket path
+/// that no client of an ended one has.
+void select_socket_path(const ChangeDraft& draft, proto::VolumeRecord& volume,
+                        proto::ExportRecord& record, const proto::OpenExportRequest& request);
 
 /// Ends the records of the gateways that are no longer members, and revokes their clients.
 void end_export_sessions(proto::VolumeRecord& volume);

@@ -89,6 +89,7 @@ Result<proto::OpenExportReply> grant_access(ChangeDraft& draft, proto::VolumeRec
   proto::OpenExportReply reply;
   if (proto::ExportRecord* record = find_export_session(volume, request.gateway().name())) {
     reply.set_was_opened(record->phase() != proto::PHASE_RESERVED);
+    select_socket_path(draft, volume, *record, request);
     if (!has_lock(*record, request.gateway().lock_id())) {
       record->set_session_id(draft.get_next_sequence());
     }

@@ -26,7 +26,8 @@ std::string escape_uri_component(std::string_view text) {
 }  // namespace
 
 std::string get_export_socket_path(std::uint64_t access_token, const proto::ExportRecord& record) {
-  return fmt::format("{}/{:016x}.{}", record.socket_directory(), access_token,
+  return fmt::format("{}/{:016x}.{}", record.socket_directory(),
+                     record.session_token() != 0 ? record.session_token() : access_token,
                      record.protocol() == proto::PROTOCOL_NBD ? "sock" : "blk");
 }
 

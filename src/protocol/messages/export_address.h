@@ -12,7 +12,8 @@ namespace kobalt {
 
 // Guests keep addresses and serial numbers across upgrades, so these formats must never change.
 
-/// Returns the same path for every gateway with the same socket directory and protocol.
+/// Returns the same path for every gateway with the same socket directory and protocol, unless its
+/// session has a token of its own.
 std::string get_export_socket_path(std::uint64_t access_token, const proto::ExportRecord& record);
 
 /// Returns what `kobalt volume attach` prints: the TCP address's NBD URI if there is one, or else
