@@ -34,6 +34,7 @@ bool may_have_clients(const proto::ExportRecord& record) {
 bool may_have_socket_clients(const proto::ExportRecord& record) {
   // select_socket_path has dealt with the records that were lost with a runtime directory.
   return may_have_clients(record) &&
+         (record.phase() == proto::PHASE_OPEN || !is_mutated("token_kept_by_detach")) &&
          (record.phase() == proto::PHASE_OPEN || record.clients().has_running_process() ||
           record.session_id() == record.first_session_id());
 }
