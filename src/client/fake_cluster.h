@@ -89,7 +89,9 @@ class FakeServer {
       responder.send_reply(proto::Empty());
     });
     rpc_->register_method(kReportDiskPositions, [this](const auto& request, Responder responder) {
-      reported_position = request.positions(0).log_position();
+      if (!request.positions().empty()) {
+        reported_position = request.positions(0).log_position();
+      }
       responder.send_reply(proto::Empty());
     });
   }
