@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "io/timer.h"
-#include "monitor/catalog/salvage_fence.h"
 #include "monitor/audit/event_recorder.h"
 #include "monitor/catalog/lease_table.h"
+#include "monitor/catalog/salvage_fence.h"
 #include "monitor/catalog/volume_watches.h"
 #include "monitor/commit/recovery_service.h"
 #include "monitor/commit/transaction_pipeline.h"

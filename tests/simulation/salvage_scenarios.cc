@@ -241,6 +241,7 @@ void refuse_writes_to_single_member(Scheduler& scheduler) {
 /// A replaced server retains a write that no quorum stored, and a guest has read the older blocks.
 void ignore_superseded_copy(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, 7));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
   ServerNode& deposed = *write_to_one_replica(simulation)[0];
   std::ranges::for_each(simulation.workload.get_clients(), &Node::crash_process);
   deposed.crash_process();

@@ -54,7 +54,7 @@ std::vector<proto::Finding> list_loss_findings(const ClusterState& state,
   if (const auto count = std::ranges::count(rows, RowState::kSalvaging, &PartitionRow::state);
       count > 0) {
     findings.push_back(make_finding(
-        "unfinished_salvage", "cluster",
+        "unfinished_salvage", "the cluster",
         fmt::format("has yet to merge the copies of {} partitions, which serve nobody until then; "
                     "if a server or disk with one is lost, repeat `kobalt cluster accept-loss`",
                     count)));
@@ -64,7 +64,7 @@ std::vector<proto::Finding> list_loss_findings(const ClusterState& state,
   };
   if (const auto count = std::ranges::count_if(rows, has_one_member); count > 0) {
     findings.push_back(make_finding(
-        "single_member", "cluster",
+        "single_member", "the cluster",
         fmt::format("has {} partitions with one member, whose writes wait for a server on a second "
                     "host that has room and no abandoned copy of them",
                     count)));
