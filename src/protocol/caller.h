@@ -3,7 +3,6 @@
 #include <cstdint>
 
 #include "protocol/peer_role.h"
-#include "protocol/release.h"
 #include "protocol/versions.h"
 
 namespace kobalt {
@@ -20,8 +19,6 @@ struct Caller {
   ClusterVersion version = kCurrentVersion;
   /// Unique within the RpcServer.
   std::uint64_t connection_id = 0;
-  /// Deprecated in favor of `version`.
-  static constexpr ClusterVersion release = kCurrentVersion;
 };
 
 }  // namespace kobalt

@@ -43,9 +43,6 @@ Result<void> validate_attach(const ChangeDraft& draft, const proto::VolumeRecord
     return make_error(ErrorCode::kInUse, "volume '{}' is attached to another gateway named {}",
                       volume.name(), request.holder());
   }
-  if (Result<void> validity = check_legacy_address(draft, volume, request.holder()); !validity) {
-    return validity;
-  }
   if (request.mode() == proto::ATTACH_HANDOVER) {
     return validate_handover(volume, request);
   }
@@ -88,10 +85,9 @@ void advance_generation(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRec
 }
 
 /// A gateway closes its export before it detaches, so it has resumed the volume since.
-bool is_detach_cancelled(const ChangeDraft& draft, const proto::VolumeRecord& volume) {
+bool is_detach_cancelled(const proto::VolumeRecord& volume) {
   const proto::ExportRecord* record = find_export_session(volume, volume.holder());
-  return record != nullptr && record->phase() == proto::PHASE_OPEN &&
-         draft.get_caller().release == Release::kCurrent;
+  return record != nullptr && record->phase() == proto::PHASE_OPEN;
 }
 
 void issue_generation(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord& volume,
@@ -203,7 +199,7 @@ void detach_volume(ChangeDraft& draft, LeaseTable& leases,
   if (request.is_clean()) {
     mark_snapshots_ready(volume, get_top_layer(volume.layers()));
   }
-  if (!request.keeps_holder() && !is_detach_cancelled(draft, volume)) {
+  if (!request.keeps_holder() && !is_detach_cancelled(volume)) {
     remove_holder(volume);
     record_command(draft, volume, 0);
   }
@@ -265,9 +261,6 @@ Result<proto::RenewLeasesReply> renew_leases(ChangeDraft& draft, LeaseTable& lea
     if (const proto::VolumeRecord* volume =
             find_attachment(draft, attachment.volume_id(), attachment.generation())) {
       leases.renew_lease(*volume, now);
-      if (draft.get_caller().release == Release::kPrevious) {
-        leases.mark_holder_outdated(*volume);
-      }
       record_holder_progress(draft, *volume, attachment);
       forget_expired_lease(draft, leases, *draft.find_volume(attachment.volume_id()), now);
       volume = draft.find_volume(attachment.volume_id());

@@ -34,6 +34,7 @@ bool may_have_clients(const proto::ExportRecord& record) {
 bool may_have_socket_clients(const proto::ExportRecord& record) {
   // select_socket_path has dealt with the records that were lost with a runtime directory.
   return may_have_clients(record) &&
+         (record.phase() == proto::PHASE_OPEN || !is_mutated("token_kept_by_detach")) &&
          (record.phase() == proto::PHASE_OPEN || record.clients().has_running_process() ||
           record.session_id() == record.first_session_id());
 }
@@ -95,31 +96,9 @@ bool has_had_name(const proto::VolumeRecord& volume, const std::string& name) {
   return volume.name() == name || std::ranges::count(volume.former_names(), name) > 0;
 }
 
-Result<void> check_legacy_address(const ChangeDraft& draft, const proto::VolumeRecord& volume,
-                                  const std::string& gateway_name) {
-  if (!draft.is_finalized() || draft.get_caller().release == Release::kCurrent) {
-    return {};
-  }
-  for (const auto& [volume_id, other] : draft.get_state().get_volumes()) {
-    const proto::ExportRecord* record = find_export_session(other, gateway_name);
-    if (record != nullptr &&
-        (record->legacy_name() == volume.name() || has_had_name(other, volume.name())) &&
-        volume_id != volume.volume_id()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "{} runs release 0.1.0, and would serve volume '{}' at the address of "
-                        "volume '{}'; upgrade that gateway",
-                        gateway_name, volume.name(), other.name());
-    }
-  }
-  return {};
-}
-
 void begin_export_session(const ChangeDraft& draft, proto::VolumeRecord& volume,
                           const std::string& gateway_name, std::uint64_t lock_id) {
   KOBALT_CHECK(is_member(volume, gateway_name));
-  if (!draft.is_finalized() || draft.get_caller().release != Release::kCurrent) {
-    return;
-  }
   proto::ExportRecord* record = find_record(*volume.mutable_exports(), gateway_name);
   if (record == nullptr) {
     record = volume.add_exports();

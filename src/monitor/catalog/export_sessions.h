@@ -25,13 +25,7 @@ bool has_lock(const proto::ExportRecord& record, std::uint64_t lock_id);
 /// Returns whether `name` is the present name of `volume` or one of its former_names.
 bool has_had_name(const proto::VolumeRecord& volume, const std::string& name);
 
-/// Fails if the draft's caller is a gateway of release 0.1.0, which derives an address from the
-/// volume's name, and the clients of a renamed volume on it still use that address.
-Result<void> check_legacy_address(const ChangeDraft& draft, const proto::VolumeRecord& volume,
-                                  const std::string& gateway_name);
-
-/// Records that the gateway has just become a member. `lock_id` is 0 if it is not known yet. Has no
-/// effect before the upgrade is finalized, or if the draft's caller knows no access tokens.
+/// Records that the gateway has just become a member. `lock_id` is 0 if it is not known yet.
 void begin_export_session(const ChangeDraft& draft, proto::VolumeRecord& volume,
                           const std::string& gateway_name, std::uint64_t lock_id);
 

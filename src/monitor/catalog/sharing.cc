@@ -10,9 +10,6 @@ namespace {
 
 Result<void> add_member(const ChangeDraft& draft, proto::VolumeRecord& volume,
                         const std::string& name) {
-  if (Result<void> validity = check_legacy_address(draft, volume, name); !validity) {
-    return validity;
-  }
   if (is_member(volume, name)) {
     return {};
   }

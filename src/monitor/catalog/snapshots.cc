@@ -68,13 +68,6 @@ bool is_name_reused(const ChangeDraft& draft, const proto::VolumeRecord& volume)
          });
 }
 
-/// A gateway of release 0.1.0 resumes a snapshot with the request of a new attach. Only the
-/// holder's name tells that release's command line from it.
-bool may_be_previous_gateway(const ChangeDraft& draft, const proto::AttachVolumeRequest& request) {
-  return draft.is_finalized() && draft.get_caller().release != Release::kCurrent &&
-         !request.holder().starts_with("kobalt command ");
-}
-
 /// Like update_volume. `edit` also receives the name of the request's snapshot.
 template <typename Edit>
 Result<proto::VolumeInfo> update_snapshots(ChangeDraft& draft,
@@ -317,12 +310,6 @@ Result<proto::AttachVolumeReply> attach_snapshot(const ChangeDraft& draft,
   const Result<proto::SnapshotRecord*> snapshot = load_ready_snapshot(draft, request, volume);
   if (!snapshot) {
     return forward_error(snapshot);
-  }
-  if (may_be_previous_gateway(draft, request) && is_name_reused(draft, volume)) {
-    return make_error(ErrorCode::kNotFound,
-                      "{} runs release 0.1.0, and could confuse '{}' with another volume's "
-                      "snapshot that had this name; upgrade it",
-                      request.holder(), request.name());
   }
   if (request.is_name_saved() && is_name_reused(draft, volume)) {
     return make_error(
