@@ -17,8 +17,7 @@ constexpr auto kMakeEmptyReply = [] { return proto::Empty(); };
 
 Result<proto::Empty> create_token(Leader& /*leader*/, ChangeDraft& draft,
                                   const proto::TokenRecord& token) {
-  const Result<void> validity =
-      check_finalized(draft, "a token").and_then([&] { return validate_name(token.name()); });
+  const Result<void> validity = validate_name(token.name());
   if (!validity) {
     return forward_error(validity);
   }
@@ -57,7 +56,7 @@ Result<proto::Empty> revoke_token(Leader& /*leader*/, ChangeDraft& draft,
 
 proto::TokenList list_tokens(Leader& leader, const proto::Empty& /*request*/) {
   proto::TokenList list;
-  list.set_are_required(leader.get_state().is_finalized());
+  list.set_are_required(true);
   for (const auto& [name, token] : leader.get_state().get_tokens()) {
     *list.add_tokens() = token;
   }

@@ -108,7 +108,7 @@ void DiskBalancer::resume_partitions() {
 void DiskBalancer::plan_moves() {
   DiskAssignment& assignment = context_.assignment;
   timer_.start(kIdleInterval, [this] { plan_moves(); });
-  if (!context_.view.is_finalized() || assignment.has_absent_disk()) {
+  if (assignment.has_absent_disk()) {
     conditions_.is_running = false;
     return;
   }

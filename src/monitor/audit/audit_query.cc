@@ -23,9 +23,6 @@ bool select_by_volume(const proto::AuditEntry& entry, std::string_view name,
 Result<proto::AuditLogPage> read_audit_log(const ChangeDraft& draft,
                                            const proto::ReadAuditLogRequest& request,
                                            std::uint64_t unix_milliseconds) {
-  if (const Result<void> finalized = check_finalized(draft, "the log"); !finalized) {
-    return forward_error(finalized);
-  }
   absl::btree_set<VolumeId> volume_ids(request.volume_ids().begin(), request.volume_ids().end());
   if (const proto::VolumeRecord* volume = draft.find_volume(request.name())) {
     volume_ids.insert(volume->volume_id());

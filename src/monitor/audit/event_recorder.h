@@ -39,7 +39,7 @@ class EventRecorder {
 
  private:
   [[nodiscard]] bool can_record() const {
-    return sources_.state.is_finalized() && !pipeline_.is_marked_stale();
+    return !sources_.state.needs_migration() && !pipeline_.is_marked_stale();
   }
   void update_conditions();
 

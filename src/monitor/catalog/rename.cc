@@ -71,14 +71,11 @@ Result<proto::VolumeInfo> rename_volume(ChangeDraft& draft,
       change_name(draft, volume, request.new_name());
     });
   };
-  return validate_name(request.new_name())
-      .and_then([&] { return check_finalized(draft, "renaming a volume"); })
-      .and_then([&] {
-        return update_volume(
-            draft,
-            VolumeCommand::from_request(request, "volume.rename", "to " + request.new_name()),
-            apply_name);
-      });
+  return validate_name(request.new_name()).and_then([&] {
+    return update_volume(
+        draft, VolumeCommand::from_request(request, "volume.rename", "to " + request.new_name()),
+        apply_name);
+  });
 }
 
 }  // namespace kobalt

@@ -85,9 +85,6 @@ Result<void> validate_member(const ChangeDraft& draft, LeaseTable& leases,
 
 Result<proto::CreateSnapshotGroupReply> create_snapshot_group(
     ChangeDraft& draft, LeaseTable& leases, const proto::CreateSnapshotGroupRequest& request) {
-  if (const auto finalized = check_finalized(draft, "a snapshot of several volumes"); !finalized) {
-    return forward_error(finalized);
-  }
   if (request.names_size() > kMaxGroupSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       "one point in time covers at most {} volumes, not {}", kMaxGroupSize,

@@ -62,12 +62,10 @@ Result<proto::VolumeInfo> trash_volume(ChangeDraft& draft, const proto::TrashReq
       draft.set_trash_time(trash_time);
     });
   };
-  return check_finalized(draft, "the trash").and_then([&] {
-    return update_volume(
-        draft,
-        VolumeCommand::from_request(request, "volume.trash", "for " + format_duration(retention)),
-        move_to_trash);
-  });
+  return update_volume(
+      draft,
+      VolumeCommand::from_request(request, "volume.trash", "for " + format_duration(retention)),
+      move_to_trash);
 }
 
 Result<proto::VolumeInfo> restore_volume(ChangeDraft& draft, const proto::TrashRequest& request) {

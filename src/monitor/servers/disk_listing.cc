@@ -176,9 +176,8 @@ DiskHealth assess_disk_health(const ClusterState& state, const ServerTracker& tr
       health.has_pending_work |= is_absent(disk);
       is_moving_data |=
           goal == proto::DISK_GOAL_REMOVE || (is_used && goal == proto::DISK_GOAL_DRAIN);
-      // Before the finalization, an operator can neither drain nor accept a disk with a defect.
-      const bool is_suspect = (!disk.defect().empty() && state.is_finalized()) ||
-                              view.assessment.slow_disk_ids.contains(disk.disk_id());
+      const bool is_suspect =
+          !disk.defect().empty() || view.assessment.slow_disk_ids.contains(disk.disk_id());
       health.needs_attention |= is_nearly_full(disk) || (is_used && is_suspect);
     }
     health.has_pending_work |= is_moving_data;

@@ -23,16 +23,6 @@ void ConnectionSet::add_connection(std::uint64_t connection_id, std::unique_ptr<
   schedule_liveness_check();
 }
 
-std::vector<Caller> ConnectionSet::list_callers() const {
-  std::vector<Caller> callers;
-  for (const auto& [connection_id, connection] : connections_) {
-    if (connection->has_received_request()) {
-      callers.push_back(connection->get_caller());
-    }
-  }
-  return callers;
-}
-
 void ConnectionSet::remove_connection(std::uint64_t connection_id) {
   connections_.extract(connection_id).mapped()->close_stream();
 }

@@ -29,8 +29,6 @@ class ConnectionSet final : private InboundConnection::Owner {
     keepalive_interval_ = std::min(keepalive_interval_, interval);
   }
 
-  /// Returns the callers of the connections that have sent a request.
-  [[nodiscard]] std::vector<Caller> list_callers() const;
   [[nodiscard]] std::size_t get_count() const { return connections_.size(); }
 
  private:

@@ -63,8 +63,7 @@ class RpcServer {
   /// From now on, the requests of monitors of an earlier version fail with kPermissionDenied.
   void refuse_outdated_monitors() { refuses_outdated_monitors_ = true; }
 
-  /// Both cover the connections on the context's loop. See ConnectionSet.
-  [[nodiscard]] std::vector<Caller> list_callers() const { return connections_.list_callers(); }
+  /// Covers the connections on the context's loop. See ConnectionSet.
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.get_count(); }
 
  private:

@@ -149,10 +149,6 @@ void ChunkRepairer::start_seal_merge(const ChunkKey& key, ServerId source_id,
         if (result.value_or(0) > 0) {
           report_omitted_data(request.key);
         }
-        // Equal copies have different digests while only one server knows of the finalization.
-        if (result && *result == 0 && !context_.view.is_finalized()) {
-          context_.peers.fetch_update(request.source_id);
-        }
         if (get_error_code(result) != ErrorCode::kCorrupted) {
           callback(result);
           return;

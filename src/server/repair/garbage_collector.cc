@@ -12,9 +12,6 @@ constexpr std::size_t kMaxSavedDeletionBytes = 2048;
 }  // namespace
 
 void GarbageCollector::save_deletions() const {
-  if (!context_.view.is_finalized()) {
-    return;
-  }
   proto::DiskRecord latest;
   std::size_t size_bytes = 0;
   for (proto::GenerationEntry& entry : list_recent_deletions(context_.view)) {

@@ -13,9 +13,8 @@ namespace kobalt {
 
 /// Returns the client's digest of an empty chunk. Call it when the store's operation is submitted.
 inline Digest get_empty_digest(const ClusterView& view, VolumeId volume_id) {
-  // Until the upgrade is finalized, a quorum may include a server of release 0.1.0.
   const std::uint64_t revision = view.get_layer_map(volume_id).revision;
-  return revision == 0 || !view.is_finalized() || is_mutated("r6_digest_without_layer_map")
+  return revision == 0 || is_mutated("r6_digest_without_layer_map")
              ? 0
              : hash_pair(volume_id, revision);
 }
