@@ -168,20 +168,23 @@ class Joiner {
     }
     return checked.and_then([&] { return check_address(address); })
         .and_then([this] { return install_invitation(invitation_, config_path_); })
-        .and_then([&](const ClusterConfig&) { return obtain_server_id(address); })
+        .and_then([&](const ClusterConfig&) { return obtain_server_id(address, arguments); })
         .map([&](std::uint32_t server_id) {
           arguments.push_back(fmt::format("--id={}", server_id));
           return Services{make_service(get_unit_name(server_id), "kobalt-server", arguments)};
         });
   }
 
-  [[nodiscard]] Result<std::uint32_t> obtain_server_id(const std::string& address) const {
+  [[nodiscard]] Result<std::uint32_t> obtain_server_id(const std::string& address,
+                                                       std::vector<std::string>& arguments) const {
     const auto session = Session::open_session(front_end_, config_path_, {PeerRole::kServer});
     if (!session) {
       return forward_error(session);
     }
     if (options_.server_id != 0) {
-      return check_server_id(**session, address).map([this] { return options_.server_id; });
+      return check_server_id(**session, address, arguments).map([this] {
+        return options_.server_id;
+      });
     }
     return (*session)
         ->call_monitor(kReserveServerId, {})
@@ -189,13 +192,16 @@ class Joiner {
   }
 
   /// Without an answer it succeeds: the monitors may need this server, which repeats the check.
-  [[nodiscard]] Result<void> check_server_id(Session& session, const std::string& address) const {
+  /// A confirmed takeover, which needs the answer, is appended to the server's `arguments`.
+  [[nodiscard]] Result<void> check_server_id(Session& session, const std::string& address,
+                                             std::vector<std::string>& arguments) const {
     proto::GetRegistrationRequest request;
     request.set_server_id(options_.server_id);
     request.set_address(address);
     const Result<proto::Registration> registration =
         session.call_monitor(kGetRegistration, request, kIdCheckTimeout);
-    if (get_error_code(registration) == ErrorCode::kPermissionDenied) {
+    if (get_error_code(registration) == ErrorCode::kPermissionDenied ||
+        (!registration && options_.is_previous_machine_off)) {
       return forward_error(registration);
     }
     const auto are_disks_blank = [this] {
@@ -207,6 +213,17 @@ class Joiner {
                         "--id {} belongs to the server at {}, and no --disk is one of its disks; "
                         "join without --id",
                         options_.server_id, registration->other_machine_address());
+    }
+    if (registration && registration->may_other_machine_write() &&
+        !options_.is_previous_machine_off) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "--id {} belongs to the server at {}, which has not stopped cleanly and may still write "
+          "to its disks; if that machine is off, add --previous-machine-is-off",
+          options_.server_id, registration->other_machine_address());
+    }
+    if (options_.is_previous_machine_off) {
+      arguments.push_back(fmt::format("--take-over-incarnation={}", registration->incarnation()));
     }
     return {};
   }

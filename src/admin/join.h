@@ -16,6 +16,7 @@ struct JoinOptions {
   std::string host = get_host_name();
   std::string rack;
   std::uint32_t server_id = 0;
+  bool is_previous_machine_off = false;
   std::string etcd_directory = "/var/lib/kobalt/etcd";
 };
 

@@ -70,6 +70,10 @@ void add_join_command(const CommandGroup& cluster_group) {
                     "Server: its rack (default with --id: its previous one)");
   add_count_option(parser, "--id", options->server_id, {1, UINT16_MAX},
                    "Server: its previous id, after a reinstallation (default: a new id)");
+  parser
+      .add_flag("--previous-machine-is-off", options->is_previous_machine_off,
+                "Server: take over the disks of one that did not stop cleanly")
+      ->needs("--id");
   parser.add_option("--etcd-directory", options->etcd_directory, "Monitor: for etcd's data")
       ->type_name("DIR")
       ->capture_default_str();

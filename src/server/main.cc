@@ -59,6 +59,9 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
   app.add_option("--host", options.host, "The machine; a partition has one replica per machine")
       ->required();
   app.add_option("--rack", options.rack, "The rack; replicas are spread over racks");
+  app.add_option("--take-over-incarnation", options.takeover_incarnation,
+                 "Confirms that the machine which ran this incarnation of the server is off")
+      ->type_name("NUMBER");
   app.add_option("--disk", options.disk_paths, "A block device or file; repeat for each disk")
       ->required()
       ->expected(1, kMaxDiskCount);

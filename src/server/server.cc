@@ -9,6 +9,8 @@ namespace kobalt {
 namespace {
 
 constexpr Duration kStopTimeout = std::chrono::seconds(3);
+constexpr Duration kReleaseTimeout = std::chrono::milliseconds(500);
+constexpr Duration kReleasePollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -50,13 +52,29 @@ void Server::stop_server() {
   const proto::StopServerRequest request = host_->build_stop_request();
   host_.reset();
   monitors_.call_method(
-      kStopServer, request, kStopTimeout, [this](const Result<proto::Empty>& reply) {
+      kStopServer, request, kStopTimeout, [this, request](const Result<proto::Empty>& reply) {
         if (!reply) {
           spdlog::warn("the next start will recover, because no monitor recorded the stop: {}",
                        reply.error().message);
         }
-        exit_callback_({});
+        if (reply && view_.is_enabled(Feature::kAwaitedMembers)) {
+          release_disks(request, context_.loop.get_time() + kReleaseTimeout);
+        } else {
+          exit_callback_({});
+        }
       });
+}
+
+void Server::release_disks(proto::StopServerRequest request, TimePoint deadline) {
+  if (disks_.close_permanently()) {
+    request.set_are_disks_released(true);
+    monitors_.call_method(kStopServer, request, kReleaseTimeout,
+                          [this](const Result<proto::Empty>& /*reply*/) { exit_callback_({}); });
+  } else if (context_.loop.get_time() < deadline) {
+    exit_timer_.start(kReleasePollInterval, [=, this] { release_disks(request, deadline); });
+  } else {
+    exit_callback_({});
+  }
 }
 
 std::string Server::format_metrics() const {

@@ -30,6 +30,8 @@ struct ServerOptions {
   std::vector<std::string> monitor_addresses;
   /// The machine's hardware UUID, a slash and the id of the network namespace. Each may be empty.
   std::string machine_id;
+  /// An operator has confirmed that the machines of the incarnations up to this one are off.
+  Incarnation takeover_incarnation = 0;
   /// A secret of this process. See position_tag.h.
   std::uint64_t position_key = 0;
   std::vector<std::string> disk_paths;

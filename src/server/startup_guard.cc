@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/mutation.h"
 #include "protocol/messages/monitor_methods.h"
 #include "server/registrar.h"
 
@@ -58,6 +59,16 @@ void StartupGuard::query_monitors(Duration timeout) {
         } else if (reply->is_other_machine_live()) {
           repeat_query(fmt::format("server_id={} is in use by the server at {}", options_.server_id,
                                    reply->other_machine_address()));
+        } else if (reply->may_other_machine_write() &&
+                   reply->incarnation() > options_.takeover_incarnation &&
+                   !is_mutated("identity_takeover_on_timeout")) {
+          callback_(make_error(ErrorCode::kFailedPrecondition,
+                               "server_id={0} belongs to the server at {1}, which has not stopped "
+                               "cleanly and may still write to its disks; "
+                               "if that machine is off, run `kobalt cluster join` with --id {0} "
+                               "--previous-machine-is-off, or add --take-over-incarnation={2}",
+                               options_.server_id, reply->other_machine_address(),
+                               reply->incarnation()));
         } else {
           if (!reply->other_machine_address().empty()) {
             disks_.take_over_disks();

@@ -6,6 +6,7 @@ import fcntl
 import os
 import select
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -14,7 +15,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from dev_cluster import BLOCK_BYTES, MIB, TIMEOUT_SECONDS, run_command, wait_until
-from disk_steps import create_blank_disk, get_command_line, list_disks, replace_options, run_server
+from disk_steps import (
+    cover_first_disks,
+    create_blank_disk,
+    get_command_line,
+    list_disks,
+    replace_options,
+    run_server,
+)
 from test_deployment import Deployment, create_disk
 from transfer_support import create_loop_device
 from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, read_range, write_range
@@ -147,6 +155,55 @@ def test_process_at_the_same_address_in_another_namespace_evicts_no_server(start
     assert cluster.list_servers()["server-1"]["incarnation"] == incarnation
 
 
+def get_takeover_option(cluster, name):
+    return f"--take-over-incarnation={cluster.list_servers()[name]['incarnation']}"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a faulty disk needs root")
+def test_disk_with_a_delayed_write_is_not_taken_over(start_cluster, tmp_path):
+    cluster = start_cluster(**OPTIONS, disks=1)
+    handle = connect_nbd(cluster.create_and_attach_volume(MIB))
+    # The second port of the disk, which the FaultyDisk does not cover.
+    second_path = cluster.directory / "second-port"
+    second_path.hardlink_to(*cluster.get_disk_paths("server-1"))
+    address = cluster.list_servers()["server-1"]["address"].rsplit(":", 1)[0] + ":7401"
+    command_line = get_command_line(cluster, "server-1")
+    replace_options(command_line, disk=second_path, address=address, http_address="off")
+    log_path = tmp_path / "second.log"
+    with cover_first_disks(cluster, "server-1") as (disk,):
+        cluster.wait_until_healthy()
+        write_range(handle, 0, OLD_BLOCK)
+        cluster.check_replicas_identical()
+        disk.set_faults(is_hung=True)
+        write_range(handle, 0, NEW_BLOCK)
+        # pause_processes would wait for the hung write.
+        os.kill(cluster.list_processes()["server-1"]["pid"], signal.SIGSTOP)
+        cluster.wait_for_problem("server 1 is down")
+        contents = second_path.read_bytes()
+        with run_server(command_line, log_path) as process:
+            assert process.wait(TIMEOUT_SECONDS) == 1
+        is_unchanged = second_path.read_bytes() == contents
+        disk.set_faults()
+    assert is_unchanged
+    assert "--previous-machine-is-off" in log_path.read_text()
+
+
+def test_join_takes_over_disks_only_with_a_confirmation(tmp_path):
+    with contextlib.ExitStack() as stack:
+        deployment = Deployment(tmp_path, stack)
+        deployment.initialize_cluster(monitor_count=1)
+        deployment.start_monitor(1)
+        deployment.start_server(1)
+        wait_until(lambda: deployment.query_json("server", "list"), "the server registers")
+        shutil.copy(tmp_path / "disk-1", tmp_path / "disk-2")
+        arguments = ("server-2", "server", *deployment.get_server_arguments(2), "--id=1")
+        process = deployment.join_machine(*arguments, check=False)
+        assert process.returncode == 1
+        assert "add --previous-machine-is-off" in process.stderr
+        process = deployment.join_machine(*arguments, "--previous-machine-is-off")
+        assert "--take-over-incarnation=" in process.stdout
+
+
 def test_resumed_server_does_not_write_to_a_disk_that_was_taken_over(start_cluster, tmp_path):
     cluster = start_cluster(**OPTIONS, disks=1, monitors=1)
     handle = connect_nbd(cluster.create_and_attach_volume(MIB))
@@ -156,6 +213,7 @@ def test_resumed_server_does_not_write_to_a_disk_that_was_taken_over(start_clust
     command_line = get_command_line(cluster, "server-1")
     address = cluster.list_servers()["server-1"]["address"].rsplit(":", 1)[0] + ":7401"
     log_path = tmp_path / "second.log"
+    command_line.append(get_takeover_option(cluster, "server-1"))
     cluster.pause_processes("server-1")
     # This write waits in the paused server's socket.
     write_range(handle, 0, NEW_BLOCK)
@@ -219,6 +277,8 @@ def test_server_writes_to_no_disk_until_a_monitor_answers(start_cluster, tmp_pat
     paths = [cluster.get_disk_paths(name)[0] for name in names]
     host = cluster.list_servers()["server-1"]["address"].rsplit(":", 1)[0]
     addresses = [f"{host}:{7401 + index}" for index in range(len(names))]
+    for name, command_line in zip(names, command_lines, strict=True):
+        command_line.append(get_takeover_option(cluster, name))
     cluster.kill_processes("monitor-1", *names)
     contents = [path.read_bytes() for path in paths]
     log_path = tmp_path / "servers.log"

@@ -553,6 +553,31 @@ void start_server_from_copied_disks(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+void take_over_disks(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& original = *shuffle_replicas(simulation)[0];
+  const Incarnation incarnation = original.find_context()->incarnation;
+  const bool is_clean_stop = simulation.random.generate_bool(0.3);
+  is_clean_stop ? original.stop_cleanly() : original.set_paused(true);
+  scheduler.run_for(20s);
+  const std::unique_ptr<ServerNode> successor = original.clone_machine();
+  successor->set_takeover_incarnation(incarnation - 1);
+  if (!is_clean_stop) {
+    successor->start_process();
+    scheduler.run_for(20s);
+    require_condition(
+        !successor->is_running() && successor->get_disks()[0].get_counters().write_count == 0,
+        "an unconfirmed takeover writes nothing");
+    successor->set_takeover_incarnation(incarnation);
+  }
+  original.retire_node();
+  successor->start_process();
+  simulation.cluster.wait_until("the successor serves",
+                                [&] { return successor->find_context() != nullptr; });
+  simulation.workload.cover_volumes(OperationKind::kRead);
+}
+
 /// The copy's disk has been replaced and released since, and the original is down.
 void start_copy_of_released_disk(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
@@ -771,6 +796,7 @@ std::vector<Scenario> list_disk_scenarios() {
       {"drain_disk_that_returns_no_data", drain_disk_that_returns_no_data},
       {"cut_power_during_local_move", cut_power_during_local_move},
       {"start_server_from_copied_disks", start_server_from_copied_disks},
+      {"take_over_disks", take_over_disks},
       {"start_copy_of_released_disk", start_copy_of_released_disk},
       {"restore_corrected_disks", restore_corrected_disks},
       {"start_blank_machine_with_used_id", start_blank_machine_with_used_id},

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
+#include <limits>
 #include <utility>
 
 #include "server/disk/position_file.h"
@@ -48,6 +49,7 @@ std::unique_ptr<ServerNode> ServerNode::clone_machine() const {
   for (std::size_t index = 0; index < disks_.size(); ++index) {
     clone->disks_[index].restore_snapshot(disks_[index].take_snapshot());
   }
+  clone->set_takeover_incarnation(std::numeric_limits<Incarnation>::max());
   return clone;
 }
 
@@ -55,6 +57,7 @@ void ServerNode::start_components(const RpcContext& context) {
   const Environment& environment = get_environment();
   ServerOptions options = environment.parameters.server;
   options.server_id = server_id_;
+  options.takeover_incarnation = takeover_incarnation_;
   options.address = get_address();
   options.host = get_host();
   if (const std::size_t rack_count = environment.parameters.rack_count; rack_count > 0) {

@@ -44,7 +44,10 @@ class ServerNode final : public Node {
   /// Moves each disk to the previous one's path. Requires that no process runs.
   void rename_disks() { ++rename_count_; }
   /// Returns another machine with this server's id and a copy of its disks, which is not running.
+  /// Its takeover is confirmed, so that only the other checks keep it from registering.
   [[nodiscard]] std::unique_ptr<ServerNode> clone_machine() const;
+  /// See ServerOptions::takeover_incarnation.
+  void set_takeover_incarnation(Incarnation incarnation) { takeover_incarnation_ = incarnation; }
 
  private:
   void start_components(const RpcContext& context) override;
@@ -55,6 +58,7 @@ class ServerNode final : public Node {
   ServerId server_id_;
   std::deque<SimulatedDisk> disks_;
   bool is_clone_;
+  Incarnation takeover_incarnation_ = 0;
   std::bitset<kMaxDiskCount> missing_disks_;
   const SimulatedDisk* retired_disk_ = nullptr;
   std::size_t rename_count_ = 0;

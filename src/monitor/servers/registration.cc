@@ -81,6 +81,19 @@ const ServerEntry* find_other_machine(const ClusterState& state, const Request& 
   return has_other_id || entry->address != request.address() ? entry : nullptr;
 }
 
+/// No timeout bounds a write that has left a process, so only its own report excludes one.
+bool may_other_machine_write(const ClusterState& state, const ServerTracker& tracker,
+                             const proto::GetRegistrationRequest& request) {
+  const auto server_id = static_cast<ServerId>(request.server_id());
+  const proto::ServerRecord& record = state.get_servers().at(server_id);
+  const bool is_released =
+      record.is_stopped_cleanly() &&
+      (!state.is_enabled(Feature::kAwaitedMembers) ||
+       record.released_incarnation() == state.get_map().servers.at(server_id).incarnation);
+  const std::string& opener_address = tracker.get_view(server_id).opener_address;
+  return !is_released || (!opener_address.empty() && opener_address != request.address());
+}
+
 /// A copy of a server's disks passes the rollback check, so only silence shows that they moved.
 Result<void> validate_uniqueness(const ClusterState& state, const ServerTracker& tracker,
                                  const proto::RegisterServerRequest& request) {
@@ -233,8 +246,14 @@ Result<proto::Registration> get_registration(ChangeDraft& draft, ServerTracker& 
           registration.set_is_other_machine_live(
               is_live(tracker, request.server_id()) ||
               (is_start && !tracker.try_start_takeover(request.server_id())));
+          registration.set_may_other_machine_write(
+              may_other_machine_write(draft.get_state(), tracker, request));
         } else if (is_start) {
           tracker.record_registered_machine_start(request.server_id());
+        }
+        if (is_start && !registration.is_other_machine_live() &&
+            !registration.may_other_machine_write()) {
+          tracker.record_opener(request.server_id(), request.address());
         }
         if (registration.is_other_machine_live()) {
           tracker.edit_assessment(request.server_id()).was_duplicate_refused = true;
@@ -314,6 +333,9 @@ Result<proto::Empty> stop_server(ChangeDraft& draft, const ServerTracker& tracke
           proto::ServerRecord& record = draft.edit_record(server_id);
           merge_disks(*record.mutable_disks(), request.disks());
           record.set_is_stopped_cleanly(true);
+          if (request.are_disks_released()) {
+            record.set_released_incarnation(request.incarnation());
+          }
           return proto::Empty();
         });
   });

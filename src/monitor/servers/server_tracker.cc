@@ -218,6 +218,7 @@ void ServerTracker::mark_up(ServerView& view) {
   }
   view.contact_time = running_time_;
   view.inherited_silence = view.start_deadline = {};
+  view.opener_address.clear();
 }
 
 void ServerTracker::record_registration(ServerId server_id) {
@@ -250,6 +251,12 @@ bool ServerTracker::try_start_takeover(ServerId server_id) {
 void ServerTracker::record_registered_machine_start(std::uint32_t server_id) {
   if (server_id < views_.size() && std::exchange(views_[server_id].is_takeover_running, false)) {
     views_[server_id].takeover_refusal_deadline = running_time_ + kTakeoverRefusalDuration;
+  }
+}
+
+void ServerTracker::record_opener(std::uint32_t server_id, const std::string& address) {
+  if (server_id < views_.size()) {
+    views_[server_id].opener_address = address;
   }
 }
 

@@ -115,6 +115,8 @@ struct ServerView {
   Duration attempt_deadline{};
   /// Until then, it counts as starting, which includes opening its disks.
   Duration start_deadline{};
+  /// The address of the last process that could open the disks since the server registered.
+  std::string opener_address;
   /// Another machine was allowed to take its disks over, and the registered one has not started
   /// since.
   bool is_takeover_running = false;
@@ -159,6 +161,8 @@ class ServerTracker {
   /// These ignore an id that is not in the committed map.
   void record_registered_machine_start(std::uint32_t server_id);
   void record_start(std::uint32_t server_id);
+  /// See ServerView::opener_address.
+  void record_opener(std::uint32_t server_id, const std::string& address);
   void record_registration_attempt(std::uint32_t server_id);
   void record_rollback_check(std::uint32_t server_id);
 

@@ -47,6 +47,8 @@ struct DiskContext {
   bool is_finalized = false;
   /// Whether copies become unverified: flushes are not trusted, and the cluster has that feature.
   bool verifies_log_ends = false;
+  /// No disk opens any more.
+  bool is_stopping = false;
   /// The server's last registration came from another machine, which may still use the disks.
   bool follows_other_machine = false;
   /// Returns the disk for which Disk::is_using holds, or null.
@@ -100,6 +102,9 @@ class Disk {
   /// Leaves out the registration and the partitions.
   [[nodiscard]] proto::DiskReport build_report() const;
 
+  /// Whether the disk is closed, and every operation on its device has completed.
+  [[nodiscard]] bool is_quiescent() const;
+  [[nodiscard]] bool is_opening() const { return !open_requests_.empty(); }
   /// Whether it is time to try a closed disk again. Repeated failures lengthen the interval.
   [[nodiscard]] bool is_probe_due() const;
   /// Tries to open the disk, unless it is open or its old operations have not ended. get_status has
@@ -139,7 +144,6 @@ class Disk {
   using Step = void (Disk::*)(const Result<void>&);
 
   [[nodiscard]] bool is_closed() const { return status_ < DiskStatus::kReadOnly; }
-  [[nodiscard]] bool is_quiescent() const;
   [[nodiscard]] std::uint64_t count_bad_blocks() const;
   [[nodiscard]] std::string describe_defect() const;
 

@@ -70,7 +70,7 @@ void Disk::create_store() {
 }
 
 void Disk::start_opening() {
-  if (!is_quiescent() || is_taken_over_) {
+  if (!is_quiescent() || is_taken_over_ || context_.is_stopping) {
     finish_opening();
     return;
   }
@@ -314,7 +314,8 @@ void Disk::set_closed(DiskStatus status, Error reason) {
   if (status_ == DiskStatus::kOpen) {
     last_usage_ = store_->get_usage();
   }
-  if ((status != status_ || error_.message != reason.message) && status != DiskStatus::kBlank) {
+  if ((status != status_ || error_.message != reason.message) && status != DiskStatus::kBlank &&
+      !context_.is_stopping) {
     spdlog::error("disk {} is not in use: {}", path_, reason.message);
   }
   if (std::exchange(status_, status) != status || error_.code != reason.code) {

@@ -391,6 +391,15 @@ void DiskSet::finish_salvage() {
   }
 }
 
+bool DiskSet::close_permanently() {
+  context_.is_stopping = true;
+  for (Disk* disk : disks_) {
+    disk->close_disk({ErrorCode::kUnavailable, "the server is stopping"});
+  }
+  return std::ranges::all_of(disks_, &Disk::is_quiescent) &&
+         std::ranges::none_of(disks_, &Disk::is_opening);
+}
+
 void DiskSet::maintain_disks() {
   maintenance_timer_.start(kMaintenanceInterval, [this] { maintain_disks(); });
   if (tried_disk_count_ == 0) {

@@ -42,6 +42,8 @@ class DiskSet {
 
   /// Adopts the added and removed paths, unless later ones are known.
   void learn_paths(const proto::DiskPaths& paths);
+  /// Returns whether every operation on the disks has completed. None starts afterwards.
+  [[nodiscard]] bool close_permanently();
   /// See DiskContext::follows_other_machine.
   void take_over_disks() { context_.follows_other_machine = true; }
   /// Reads every path's label without writing, and passes on the result of validate_paths.
