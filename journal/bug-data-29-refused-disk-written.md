@@ -16,7 +16,7 @@ An owner that is paused or cut off from the monitors still writes afterwards, an
 A process that follows another machine writes a takeover mark to the header and waits 4 s. Every write needs a lease of 3 s, which a read
 without a foreign mark grants. The old owner finds the mark before its next write, and exits.
 
-**What remains.** Only a reservation in the device stops a write that is delayed for over a second between the check and the medium. No mark is
+**What remained in 0.2.0.** Only a reservation in the device stops a write that is delayed for over a second between the check and the medium. No mark is
 written if the monitors cannot name the earlier machine: after they have lost their state, or if the two differ only in the network namespace.
 
 The expected failure `test_delayed_write_does_not_reach_a_disk_that_was_taken_over` holds a write in the first machine's path until the second
@@ -31,3 +31,15 @@ the disk, and so excluded moving it.
 
 **Cost.** One more read of the superblocks and one more request per start. A server replays its logs only once a monitor leads. Its first start at
 another address or machine takes 4 s longer. A disk under writes gets one more read per second, and a write after 3 s without any waits for it.
+
+## The fix in 0.3.0
+
+No disk is taken over on a timeout. Another machine needs a clean stop, or `cluster join --previous-machine-is-off`.
+
+- A recorded stop alone proves nothing, because the stores still write, even the vote for that very commit. So the server then closes its disks, waits
+  for their operations, and reports that in a second request.
+- Recording the confirmation in the monitors needs a commit quorum, which may need the moved servers. It is an argument of the server instead, and
+  names the incarnation, so it lapses with the next registration.
+
+`take_over_disks` with the mutation `identity_takeover_on_timeout`, and `test_disk_with_a_delayed_write_is_not_taken_over`, check the refusal.
+Monitors that have lost their state cannot name the earlier machine, and their recovery needs the disks, so they refuse nobody.

@@ -25,7 +25,7 @@ the event loop. After a lost commit, the disk's partitions need the other two me
 **Tests.** `LastCommitTest`, `test_last_commit.py` and `lost_commit_scenarios.cc`. The simulator no longer restores any dropped or misdirected write. Of
 the bit flips that roll a disk back, it undoes only those that include the log and may be a block's second.
 
-## Still open
+## Left open in 0.2.0
 
 These need a crash before the confirming commit, and a third replica that missed the write. The first also needs a restart of the machine,
 which erases the position in shared memory.
@@ -54,3 +54,23 @@ cache, which is how a disk loses flushed data in a power cut.
 
 **B has the write, but cannot supply it for as long as A asks.** That is so if B stays down until it is replaced, or if its block is unreadable or
 its index page lost. A cannot tell this from a torn write that nobody acknowledged, whose chunk would wait forever, so it stops waiting.
+
+## The fix in 0.3.0
+
+One of the two histories must wait, and a stall is better than a wrong answer. A disk that opens without a clean stop and without a position file
+marks its copies as unverified, and they skip no member that may hold a write. The last paragraph above is [DATA-89](bug-data-89-replaced-last-holder.md).
+
+| Option | Result |
+|---|---|
+| Wait after every crash | 15 of 165 directed scenarios failed, as above. |
+| Wait only after a restart of the machine | Chosen. Three directed scenarios needed the operator's command or `trust_flushes`. |
+| Skip a member that stopped cleanly before the disk's saved position | Rejected by argument. A stop begins no epoch, so a write that it acknowledged can reach this disk any time later and complete a quorum. |
+| Skip for a volume whose holder reports its positions | Chosen, with two corrections. |
+
+The first draft trusted any holder. One that attached after the loss knows nothing of it, so each disk records a revision of the generation table
+behind a barrier, and only an older attachment counts (mutation `r10_later_holder_verifies`). And a gateway's threads write each other's chunks on their
+own connections, so one connection's positions are incomplete. They now report each other's, at one uncontended lock per acknowledgement, which was not measured.
+
+The position file used to need tmpfs. Without it every crash of a process would now wait, so it is kept anywhere, with the boot id.
+
+A clone's origin has no holder, so reads from it wait. A member that has lost its own copy is not awaited: the write is then on no disk, and nothing shows that it existed.

@@ -73,7 +73,9 @@ void hang_one_disk(Scheduler& scheduler) {
 
 /// A controller reset drops the disk's flushed writes. Only the running server knows of them.
 void lose_cache_of_offline_disk(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
+  Parameters trusting_parameters = generate_one_partition_parameters(scheduler, kReplicaCount);
+  trusting_parameters.server.trusts_flushes = true;
+  Simulation simulation(scheduler, trusting_parameters);
   simulation.workload.cover_volumes(OperationKind::kWrite);
   const auto [holder, reset, stale] = shuffle_replicas(simulation);
   stale->crash_process();

@@ -76,9 +76,12 @@ void ServerNode::start_components(const RpcContext& context) {
     }
     return disks_[index].open_device(get_loop());
   };
-  options.open_position_file = [this](std::uint64_t disk_id) {
-    return position_files_.try_emplace(disk_id, std::make_shared<PositionFile>()).first->second;
-  };
+  // Scenarios that trust flushes test the other checks of rule R10, which the file would mask.
+  if (!options.trusts_flushes) {
+    options.open_position_file = [this](std::uint64_t disk_id) {
+      return position_files_.try_emplace(disk_id, std::make_shared<PositionFile>()).first->second;
+    };
+  }
   // The other servers run as with --threads 1.
   if (server_id_ % 3 != 0) {
     options.get_disk_loop = [this](const std::string& path) {
