@@ -8,3 +8,5 @@
 - **Open.** No fix was tried. The fix of DATA-84 stays, because without it those acknowledged writes are lost for good.
   Start the targets before the first command, or export such snapshots again in full after the second.
 - **Test:** The expected failure `test_deferred_merge_changes_no_snapshot`.
+
+**Closed** by [rule R13](bug-data-92-accept-loss-forks-volume.md). No copy is merged after the partition has served.

@@ -8,3 +8,5 @@
 - **Open.** No fix was tried. Bring those disks back, and start their servers, before confirming.
 - **Tests:** The expected failures `test_accept_loss_retains_a_lost_move_on_offline_disks` and
   `test_accept_loss_retains_a_lost_move_on_returning_servers`.
+
+**Closed** by [rule R13](bug-data-92-accept-loss-forks-volume.md). An unreadable copy needs `--give-up`, and is kept.

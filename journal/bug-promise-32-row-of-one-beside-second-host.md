@@ -1,4 +1,4 @@
-# PROMISE-32: a row of one lasted although a second host was up (fixed in part)
+# PROMISE-32: a row of one lasted although a second host was up
 
 - **Found by:** A review of the fix of [DATA-68](bug-data-68-row-of-one.md), run by a model.
 - **Symptom:** After `accept-loss` with two of four servers dead, half of the rows had one member for good. That server acknowledged
@@ -10,3 +10,5 @@
   other host is up and has room. Only refusing those writes would prevent that, and `accept-loss` exists to make the partition serve.
 - **Tests:** `test_single_replica_is_copied_to_a_second_host`, `ReconfigurationTest.SingleReplica*`, and the expected failure
   `test_single_survivor_acknowledges_no_write`.
+
+**Closed** by [rule R13](bug-data-92-accept-loss-forks-volume.md). A row of one member refuses writes.

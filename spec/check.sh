@@ -37,6 +37,7 @@ if (($# == 6)); then
   check_scenario "$@"
 elif (($# == 0)); then
   install_packages model
+  spec/check_loss_acceptance.sh
   grep '^[0-9]' spec/scenarios.txt | xargs -L 1 -P "$(get_job_count)" spec/check.sh
 else
   echo "usage: $0 [GENERATIONS UPDATES MOVES RESTARTS LEASES DEFECT]" >&2

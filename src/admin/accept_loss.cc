@@ -4,6 +4,7 @@
 
 #include "admin/polling.h"
 #include "admin/recovery.h"
+#include "protocol/messages/given_up_servers.h"
 
 namespace kobalt {
 namespace {
@@ -85,6 +86,8 @@ Result<bool> ensure_commit_quorum(Session& session) {
 proto::AcceptLossRequest make_dry_run(const AcceptLossOptions& options) {
   proto::AcceptLossRequest request;
   request.mutable_partition_ids()->Add(options.partition_ids.begin(), options.partition_ids.end());
+  request.mutable_given_up_server_ids()->Add(options.given_up_server_ids.begin(),
+                                             options.given_up_server_ids.end());
   request.set_is_dry_run(true);
   return request;
 }
@@ -117,8 +120,8 @@ Result<proto::AcceptLossReply> send_when_quiescent(Session& session,
 }  // namespace
 
 Result<proto::AcceptLossReply> accept_loss(Session& session, const AcceptLossOptions& options) {
-  // The override cannot be undone, so the named partitions are validated before it.
-  if (options.is_confirmed && !options.partition_ids.empty()) {
+  // The override cannot be undone, so the named partitions and servers are validated before it.
+  if (options.is_confirmed) {
     auto dry_run = session.call_monitor(kAcceptLoss, make_dry_run(options));
     if (get_error_code(dry_run) == ErrorCode::kFailedPrecondition) {
       // A new leader does not know yet which servers are down. Without a commit quorum, a starting
@@ -128,6 +131,10 @@ Result<proto::AcceptLossReply> accept_loss(Session& session, const AcceptLossOpt
     }
     if (!dry_run) {
       return forward_error(dry_run);
+    }
+    if (const Result<void> given_up = check_given_up(make_dry_run(options), *dry_run);
+        !given_up && dry_run->starting_server_count() == 0) {
+      return forward_error(given_up);
     }
   }
   // Servers whose disks have all failed are no commit quorum, and could not even register.
@@ -161,8 +168,10 @@ Result<proto::AcceptLossReply> accept_loss(Session& session, const AcceptLossOpt
     return make_error(ErrorCode::kFailedPrecondition,
                       "nothing was changed: {} partitions may lose acknowledged writes. {} Start "
                       "the missing servers and disks if you can; otherwise repeat the command with "
-                      "--confirm-data-loss",
-                      reply->partition_ids_size(), describe_loss(*reply));
+                      "--confirm-data-loss{}{}",
+                      reply->partition_ids_size(), describe_loss(*reply),
+                      reply->unreadable_server_ids().empty() ? "" : " --give-up ",
+                      fmt::join(reply->unreadable_server_ids(), ","));
   }
   return wait_until_resumed(session, *reply).and_then([&] { return reply; });
 }
@@ -171,9 +180,9 @@ std::string describe_loss(const proto::AcceptLossReply& reply) {
   return fmt::format(
       "{} of them have no copy left and read as zeros, {} have only a copy that was still being "
       "filled and may lack data of any age, and {} are salvaged from failed disks or retained "
-      "copies.",
+      "copies. {} snapshots may be altered.",
       reply.emptied_partition_count(), reply.incomplete_partition_count(),
-      reply.salvaged_partition_count());
+      reply.salvaged_partition_count(), reply.altered_snapshot_count());
 }
 
 }  // namespace kobalt

@@ -9,6 +9,7 @@ namespace kobalt {
 
 struct AcceptLossOptions {
   std::vector<PartitionId> partition_ids;
+  std::vector<ServerId> given_up_server_ids;
   bool is_confirmed = false;
 };
 

@@ -80,6 +80,17 @@ Result<void> write_delta(VolumeAccess& access, Transfer& transfer, const ExportO
   });
 }
 
+void warn_if_altered(Session& session, const std::string& name) {
+  const std::size_t separator = name.find('@');
+  const auto snapshots = list_snapshots(session, VolumeReference{name.substr(0, separator)});
+  const proto::SnapshotInfo* snapshot =
+      snapshots ? find_snapshot(*snapshots, name.substr(separator + 1)) : nullptr;
+  if (snapshot != nullptr && snapshot->is_altered()) {
+    session.get_front_end().show_warning(
+        fmt::format("an accepted loss may have altered snapshot {} since it was taken", name));
+  }
+}
+
 }  // namespace
 
 Result<std::uint64_t> export_volume(Session& session, const ExportOptions& options) {
@@ -88,6 +99,9 @@ Result<std::uint64_t> export_volume(Session& session, const ExportOptions& optio
     return make_error(ErrorCode::kInvalidArgument,
                       "--since compares two snapshots; take one and export {}@SNAPSHOT",
                       options.name);
+  }
+  if (is_snapshot_name(options.name)) {
+    warn_if_altered(session, options.name);
   }
   // Opening a named pipe blocks, so it precedes the VolumeAccess, which defers cancellations.
   std::optional<VolumeAccess> access;

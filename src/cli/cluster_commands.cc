@@ -16,7 +16,9 @@ Result<void> run_accept_loss(Session& session, const GlobalOptions& global,
                 {{"partitions", reply->partition_ids()},
                  {"emptied_partition_count", reply->emptied_partition_count()},
                  {"incomplete_partition_count", reply->incomplete_partition_count()},
-                 {"salvaged_partition_count", reply->salvaged_partition_count()}},
+                 {"salvaged_partition_count", reply->salvaged_partition_count()},
+                 {"altered_snapshot_count", reply->altered_snapshot_count()},
+                 {"given_up_server_ids", reply->unreadable_server_ids()}},
                 fmt::format("{} partitions serve again. {}", reply->partition_ids_size(),
                             describe_loss(*reply)));
   return {};
@@ -34,10 +36,16 @@ void add_cluster_commands(const CommandGroup& root) {
   auto options = std::make_shared<AcceptLossOptions>();
   CLI::App& parser = group.add_command(
       {"accept-loss", "Resume stalled partitions from the surviving copies; this can lose data",
-       "kobalt cluster accept-loss 4711 --confirm-data-loss"},
+       "kobalt cluster accept-loss 4711 --give-up 2,3 --confirm-data-loss"},
       make_session_action(run_accept_loss, options));
   parser.add_option("PARTITION", options->partition_ids,
                     "The partitions (default: all that have lost a majority of their copies)");
+  parser
+      .add_option("--give-up", options->given_up_server_ids,
+                  "Servers whose unreadable copies are abandoned, and never merged")
+      ->type_name("SERVER,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   parser.add_flag("--confirm-data-loss", options->is_confirmed,
                   "Without this flag, the command only reports what would be lost");
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "admin/abandoned_copies.h"
 #include "cli/output.h"
 #include "cli/session_action.h"
 
@@ -11,6 +12,7 @@ namespace {
 struct DamageOptions {
   std::string output_directory;
   std::string volume_name;
+  ServerId server_id = 0;
   bool is_confirmed = false;
 };
 
@@ -53,6 +55,50 @@ Result<void> run_accept_loss(Session& session, const GlobalOptions& global,
   });
 }
 
+Result<void> run_export_abandoned(Session& session, const GlobalOptions& global,
+                                  const DamageOptions& options) {
+  return export_abandoned_copies(session, options.server_id, options.output_directory)
+      .map([&](const auto& paths) {
+        print_outcome(global.is_json, {{"paths", paths}},
+                      fmt::format("Wrote {} files to {}.", paths.size(), options.output_directory));
+      });
+}
+
+Result<void> run_delete_abandoned(Session& session, const GlobalOptions& global,
+                                  const DamageOptions& options) {
+  if (!options.is_confirmed) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the abandoned copies of server {} may have the only copy of acknowledged "
+                      "writes; add --confirm-data-loss to continue",
+                      options.server_id);
+  }
+  return discard_abandoned_copies(session, options.server_id).map([&](std::size_t copy_count) {
+    print_outcome(global.is_json, {{"copy_count", copy_count}},
+                  fmt::format("Server {} deletes {} copies.", options.server_id, copy_count));
+  });
+}
+
+void add_abandoned_copy_commands(const CommandGroup& group) {
+  const auto options = std::make_shared<DamageOptions>();
+  CLI::App& exporter =
+      group.add_command({"export-abandoned", "Save the copies that an accepted loss went without",
+                         "kobalt damage export-abandoned 2 /root/abandoned"},
+                        make_session_action(run_export_abandoned, options));
+  exporter.add_option("SERVER", options->server_id, "The server's id")->required();
+  exporter
+      .add_option("DIRECTORY", options->output_directory,
+                  "Receives a sparse image and a list of ranges per volume")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  CLI::App& deleter =
+      group.add_command({"delete-abandoned", "Delete the copies that an accepted loss went without",
+                         "kobalt damage delete-abandoned 2 --confirm-data-loss"},
+                        make_session_action(run_delete_abandoned, options));
+  deleter.add_option("SERVER", options->server_id, "The server's id")->required();
+  deleter.add_flag("--confirm-data-loss", options->is_confirmed,
+                   "Confirm that acknowledged writes may be lost");
+}
+
 }  // namespace
 
 void add_damage_commands(const CommandGroup& root) {
@@ -75,6 +121,7 @@ void add_damage_commands(const CommandGroup& root) {
       .add_option("DIRECTORY", options->output_directory, "Holds the files of export-quarantine")
       ->required()
       ->check(CLI::ExistingDirectory);
+  add_abandoned_copy_commands(group);
   CLI::App& parser = group.add_command(
       {"accept-loss", "Restore a volume's lost index entries from the copies that survive",
        "kobalt damage accept-loss vm-1 --confirm-data-loss"},

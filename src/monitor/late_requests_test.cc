@@ -252,6 +252,8 @@ TEST_F(LateRequestTest, AcceptedLossDoesNotApplyToLaterOutage) {
   const PartitionRow row{.replicas = {1, 2, 3}};
   set_row(row);
   proto::AcceptLossRequest request;
+  request.add_given_up_server_ids(1);
+  request.add_given_up_server_ids(2);
   const auto commit_loss = [&] {
     return commit_edit([&](ChangeDraft& draft) {
       return LossAcceptance(state, tracker, 1)

@@ -8,6 +8,7 @@
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/catalog/trash.h"
+#include "monitor/servers/orphaned_copies.h"
 #include "monitor/servers/reconfiguration.h"
 #include "monitor/servers/registration.h"
 #include "monitor/status/scrub_status.h"
@@ -95,6 +96,9 @@ void Leader::handle_commit() {
 
 void Leader::run_policies(ChangeDraft& draft) {
   draft.set_author(events_.make_cluster_author());
+  if (!draft.has_edits()) {
+    record_superseding_servers(draft, tracker_);
+  }
   purge_expired_volumes(draft, leases_, get_trash_time());
   snapshot_groups_.advance_groups(draft, leases_, loop_.get_time());
   for (const auto& [server_id, entry] : state_.get_map().servers) {
@@ -110,7 +114,7 @@ void Leader::run_policies(ChangeDraft& draft) {
   status_.update_reachability();
   // Plans in the background while the epoch is not due yet.
   plans_.get_assignment();
-  if (!loss_acceptance_.record_orphaned_copies(draft) && pipeline_.is_epoch_due()) {
+  if (!record_orphaned_copies(draft, tracker_) && pipeline_.is_epoch_due()) {
     edit_map(draft);
   }
   // A commit relies on what its servers have stored, so a disk that loses that must fail its check.
@@ -139,7 +143,8 @@ void Leader::save_all_positions(ChangeDraft& draft) {
 void Leader::edit_map(ChangeDraft& draft) {
   membership_.update_members(draft, loss_acceptance_.is_salvaging());
   disk_policy_.update_disks(draft);
-  if (loss_acceptance_.advance_salvage(draft)) {
+  if (loss_acceptance_.advance_salvage(draft,
+                                       salvage_fence_.fence_holders(draft, loop_.get_time()))) {
     has_uncommitted_drop_ = true;
     return;
   }
@@ -226,7 +231,9 @@ void Leader::add_deletable_copies(ServerId server_id, proto::HeartbeatReply& rep
   for (const ReplicaKey& key :
        std::ranges::equal_range(deletable_copies_, server_id, {}, &ReplicaKey::server_id)) {
     const Epoch* leave_epoch = find_value(state_.get_retained_copies(), key);
-    if (leave_epoch != nullptr && reply.copies_to_delete_size() < kMaxDeletionsPerHeartbeat) {
+    if (leave_epoch != nullptr && !state_.is_abandoned(key) &&
+        state_.get_map().rows[key.partition_id].is_serving() &&
+        reply.copies_to_delete_size() < kMaxDeletionsPerHeartbeat) {
       proto::RetainedCopy& copy = *reply.add_copies_to_delete();
       copy.set_partition_id(key.partition_id);
       copy.set_leave_epoch(*leave_epoch);

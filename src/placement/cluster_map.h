@@ -68,6 +68,14 @@ class ServerSet {
 
 using MemberList = absl::InlinedVector<ServerId, std::size_t{2} * kReplicaCount>;
 
+enum class RowState : std::uint8_t {
+  kServing,
+  /// A recovery may have lost later rows. No copy is served, repaired, moved or deleted.
+  kUnconfirmed,
+  /// An accepted loss is merging the remaining copies. Only peers are served.
+  kSalvaging,
+};
+
 struct PartitionRow {
   /// Three servers. Empty until the cluster has three hosts; one or two servers between an
   /// operator's acceptance of lost copies and the end of the move that follows it.
@@ -76,7 +84,19 @@ struct PartitionRow {
   ServerSet target;
   /// The epoch that set `target`, or 0 if `target` is empty.
   Epoch begin_epoch = 0;
+  RowState state = RowState::kServing;
+  /// The move may have committed before a recovery, so it must not be dropped.
+  bool is_pinned = false;
+  /// The unconfirmed row returns to kSalvaging.
+  bool was_salvaging = false;
+  /// The epoch that ended the partition's last accepted loss, or 0. Copies from rows with different
+  /// values may have diverged.
+  Epoch forced_epoch = 0;
+  /// For an unconfirmed row, the latest epoch in which it is known to have been valid. Otherwise 0.
+  Epoch evidence_epoch = 0;
 
+  [[nodiscard]] bool is_serving() const { return state == RowState::kServing; }
+  [[nodiscard]] bool is_unconfirmed() const { return state == RowState::kUnconfirmed; }
   [[nodiscard]] bool is_moving() const { return !target.empty(); }
   [[nodiscard]] bool has_member(ServerId server_id) const {
     return replicas.contains(server_id) || target.contains(server_id);
@@ -102,6 +122,9 @@ struct ServerEntry {
   /// The capacity in MiB that the planner may fill. 0 while the server is drained or replaced.
   std::uint32_t weight = 0;
   Incarnation incarnation = 0;
+
+  /// False for a server that is known only as a member of a recovered row.
+  [[nodiscard]] bool is_registered() const { return incarnation != 0; }
 
   friend bool operator==(const ServerEntry&, const ServerEntry&) = default;
 };

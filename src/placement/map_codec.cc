@@ -3,16 +3,15 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <bit>
-#include <limits>
 
 #include "base/byte_codec.h"
 #include "placement/map_validation.h"
+#include "placement/row_coder.h"
 
 namespace kobalt {
 namespace {
 
-/// A change to an encoding needs a new value.
+/// An encoding is extended by sections at its end (row_coder.h). Other changes need a new value.
 enum class Format : std::uint8_t { kMap = 1, kDelta = 2 };
 
 using ServerTable = absl::btree_map<ServerId, ServerEntry>;
@@ -68,63 +67,6 @@ ServerTable read_servers(ByteReader& reader) {
   return servers;
 }
 
-/// Stores a server set as one integer with a fixed number of bits per id, so that a row takes five
-/// bytes at 1,000 servers.
-class RowCoder {
- public:
-  /// Writes the parameters that read_parameters needs.
-  static RowCoder write_parameters(StringWriter& writer, Epoch epoch, ServerId max_server_id) {
-    const unsigned id_bits = std::bit_width(max_server_id);
-    writer.write_varint(id_bits);
-    return {epoch, id_bits};
-  }
-
-  static RowCoder read_parameters(ByteReader& reader, Epoch epoch) {
-    return {epoch, reader.read_bounded_varint<unsigned>(std::numeric_limits<ServerId>::digits)};
-  }
-
-  void write_row(StringWriter& writer, const PartitionRow& row) const {
-    writer.write_varint(pack_servers(row.replicas) << 1U | (row.is_moving() ? 1U : 0U));
-    if (row.is_moving()) {
-      writer.write_varint(pack_servers(row.target));
-      writer.write_varint(epoch_ - row.begin_epoch);
-    }
-  }
-
-  PartitionRow read_row(ByteReader& reader) const {
-    const std::uint64_t max_packed = (std::uint64_t{1} << (kReplicaCount * id_bits_)) - 1;
-    const std::uint64_t first_word = reader.read_bounded_varint(max_packed << 1U | 1U);
-    PartitionRow row{.replicas = unpack_servers(first_word >> 1U)};
-    if ((first_word & 1U) != 0) {
-      row.target = unpack_servers(reader.read_bounded_varint(max_packed));
-      row.begin_epoch = epoch_ - reader.read_bounded_varint(epoch_);
-    }
-    return row;
-  }
-
- private:
-  RowCoder(Epoch epoch, unsigned id_bits) : epoch_(epoch), id_bits_(id_bits) {}
-
-  [[nodiscard]] std::uint64_t pack_servers(const ServerSet& servers) const {
-    std::uint64_t packed = 0;
-    for (std::size_t index = 0; index < servers.size(); ++index) {
-      packed |= std::uint64_t{servers[index]} << (index * id_bits_);
-    }
-    return packed;
-  }
-
-  [[nodiscard]] ServerSet unpack_servers(std::uint64_t packed) const {
-    ServerSet servers;
-    for (; packed != 0; packed >>= id_bits_) {
-      servers.push_back(static_cast<ServerId>(packed & ((1U << id_bits_) - 1)));
-    }
-    return servers;
-  }
-
-  Epoch epoch_;
-  unsigned id_bits_;
-};
-
 ServerId find_max_member(const MapDelta& delta) {
   ServerId max_server_id = 0;
   for (const auto& [partition_id, row] : delta.changed_rows) {
@@ -142,12 +84,13 @@ std::string encode_map(const ClusterMap& map) {
   StringWriter writer(bytes);
   writer.write_varint(map.epoch);
   write_servers(writer, map.servers);
-  const RowCoder row_coder = RowCoder::write_parameters(
+  RowCoder row_coder = RowCoder::write_parameters(
       writer, map.epoch, map.servers.empty() ? 0 : map.servers.rbegin()->first);
   writer.write_varint(map.rows.size());
   for (const PartitionRow& row : map.rows) {
     row_coder.write_row(writer, row);
   }
+  row_coder.write_sections(writer);
   return wrap_payload(Format::kMap, bytes);
 }
 
@@ -158,11 +101,13 @@ Result<ClusterMap> decode_map(std::string_view bytes) {
   }
   ByteReader reader(to_byte_span(*payload));
   ClusterMap map{.epoch = reader.read_bounded_varint<Epoch>(), .servers = read_servers(reader)};
-  const RowCoder row_coder = RowCoder::read_parameters(reader, map.epoch);
+  RowCoder row_coder = RowCoder::read_parameters(reader, map.epoch);
   map.rows.resize(reader.read_count());
   for (PartitionRow& row : map.rows) {
     row = row_coder.read_row(reader);
   }
+  RowCoder::read_sections(reader, map.rows.size(),
+                          [&](std::size_t index) -> PartitionRow& { return map.rows[index]; });
   if (!reader.is_complete()) {
     return make_error(ErrorCode::kCorrupted, "map of epoch={} is malformed", map.epoch);
   }
@@ -181,14 +126,14 @@ std::string encode_delta(const MapDelta& delta) {
   for (const ServerId server_id : delta.removed_servers) {
     writer.write_varint(server_id);
   }
-  const RowCoder row_coder =
-      RowCoder::write_parameters(writer, delta.epoch, find_max_member(delta));
+  RowCoder row_coder = RowCoder::write_parameters(writer, delta.epoch, find_max_member(delta));
   writer.write_varint(delta.changed_rows.size());
   PartitionId previous_id = 0;
   for (const auto& [partition_id, row] : delta.changed_rows) {
     writer.write_varint(partition_id - std::exchange(previous_id, partition_id));
     row_coder.write_row(writer, row);
   }
+  row_coder.write_sections(writer);
   return wrap_payload(Format::kDelta, bytes);
 }
 
@@ -204,13 +149,16 @@ Result<MapDelta> decode_delta(std::string_view bytes) {
   for (ServerId& server_id : delta.removed_servers) {
     server_id = reader.read_bounded_varint<ServerId>();
   }
-  const RowCoder row_coder = RowCoder::read_parameters(reader, delta.epoch);
+  RowCoder row_coder = RowCoder::read_parameters(reader, delta.epoch);
   delta.changed_rows.resize(reader.read_count());
   PartitionId partition_id = 0;
   for (auto& changed_row : delta.changed_rows) {
     partition_id += reader.read_bounded_varint<PartitionId>();
     changed_row = {partition_id, row_coder.read_row(reader)};
   }
+  RowCoder::read_sections(
+      reader, delta.changed_rows.size(),
+      [&](std::size_t index) -> PartitionRow& { return delta.changed_rows[index].second; });
   if (!reader.is_complete()) {
     return make_error(ErrorCode::kCorrupted, "map delta of epoch={} is malformed", delta.epoch);
   }

@@ -27,6 +27,7 @@ tl::unexpected<Error> make_malformed_update_error(std::string_view update) {
 
 void MapHistory::install_map(ClusterMap map) {
   map_ = std::move(map);
+  unconfirmed_count_ = std::ranges::count_if(map_.rows, &PartitionRow::is_unconfirmed);
   row_change_epochs_.assign(map_.rows.size(), map_.epoch);
   last_changed_partitions_.reset();
   incarnation_change_epochs_.clear();
@@ -142,6 +143,8 @@ void MapHistory::commit_delta(const MapDelta& delta, std::string encoded_delta) 
   last_changed_partitions_.emplace().reserve(delta.changed_rows.size());
   for (const auto& [partition_id, row] : delta.changed_rows) {
     last_changed_partitions_->push_back(partition_id);
+    unconfirmed_count_ -= map_.rows[partition_id].is_unconfirmed() ? 1 : 0;
+    unconfirmed_count_ += row.is_unconfirmed() ? 1 : 0;
     map_.rows[partition_id] = row;
     row_change_epochs_[partition_id] = delta.epoch;
   }

@@ -18,6 +18,7 @@ class MapHistory {
   /// Has epoch 0 and no rows until the first map is installed.
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] Epoch get_epoch() const { return map_.epoch; }
+  [[nodiscard]] std::size_t get_unconfirmed_count() const { return unconfirmed_count_; }
 
   /// Replaces the map and forgets the deltas.
   void install_map(ClusterMap map);
@@ -55,6 +56,7 @@ class MapHistory {
   void record_incarnation_change(ServerId server_id, Epoch epoch);
 
   ClusterMap map_;
+  std::size_t unconfirmed_count_ = 0;
   /// Indexed by partition id.
   std::vector<Epoch> row_change_epochs_;
   /// The rows of the delta that made the current map, if one did.

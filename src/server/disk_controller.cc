@@ -139,7 +139,7 @@ proto::DiskHeartbeat DiskController::build_heartbeat(bool is_report_current) con
 void DiskController::follow_salvage_order(const proto::SalvageOrder& order) {
   if (order.step_id() != salvage_order_.step_id()) {
     salvage_order_ = order;
-    has_salvage_merge_begun_ = false;
+    salvage_merge_.reset();
     salvaged_partitions_.clear();
     std::ranges::copy_if(order.partition_ids(), std::back_inserter(salvaged_partitions_),
                          [&](PartitionId id) { return id < context_.view.get_map().rows.size(); });
@@ -154,14 +154,12 @@ void DiskController::follow_salvage_order(const proto::SalvageOrder& order) {
                                     context_.lifetime.guard([this] { --salvage_opening_count_; }));
   }
   if (order.merge_epoch() != 0 && order.merge_epoch() <= context_.view.get_epoch() &&
-      !has_salvage_merge_begun_ && salvage_opening_count_ == 0 &&
-      !components_.disks.needs_registration()) {
+      !salvage_merge_ && salvage_opening_count_ == 0 && !components_.disks.needs_registration()) {
     begin_salvage_merge();
   }
 }
 
 void DiskController::begin_salvage_merge() {
-  has_salvage_merge_begun_ = true;
   balancer_.cancel_batch();
   for (const PartitionId partition_id : salvaged_partitions_) {
     if (context_.partitions.has_copy(partition_id)) {
@@ -174,17 +172,14 @@ void DiskController::begin_salvage_merge() {
   context_.partitions.hold_partitions(waiting);
   components_.scheduler.handle_row_changes(
       context_.partitions.restart_partitions(salvaged_partitions_, RecoveryState::kDiskPassed));
+  salvage_merge_.emplace(context_, salvaged_partitions_);
 }
 
 bool DiskController::is_salvage_step_complete() const {
   if (salvage_order_.merge_epoch() == 0) {
     return salvage_opening_count_ == 0 && !components_.disks.needs_registration();
   }
-  return has_salvage_merge_begun_ &&
-         std::ranges::none_of(salvaged_partitions_, [&](PartitionId partition_id) {
-           return context_.partitions.has_copy(partition_id) &&
-                  context_.partitions.get_recovery(partition_id) != RecoveryState::kNone;
-         });
+  return salvage_merge_ && salvage_merge_->is_complete();
 }
 
 }  // namespace kobalt

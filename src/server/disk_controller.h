@@ -3,6 +3,7 @@
 #include "protocol/rpc/responder.h"
 #include "server/disk/disk_set.h"
 #include "server/disk_balancer.h"
+#include "server/salvage_merge.h"
 
 namespace kobalt {
 
@@ -44,7 +45,7 @@ class DiskController {
   proto::SalvageOrder salvage_order_;
   std::vector<PartitionId> salvaged_partitions_;
   std::size_t salvage_opening_count_ = 0;
-  bool has_salvage_merge_begun_ = false;
+  std::optional<SalvageMerge> salvage_merge_;
 };
 
 }  // namespace kobalt

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/mutation.h"
 #include "server/cluster_view.h"
 #include "server/disk/disk_assignment.h"
 #include "server/partition_progress.h"
@@ -112,7 +113,8 @@ class PartitionTable {
 
  private:
   [[nodiscard]] bool may_vote(PartitionId partition_id) const {
-    return assignment_.is_writable(partition_id) && !is_held_[partition_id];
+    return assignment_.is_writable(partition_id) && !is_held_[partition_id] &&
+           (view_.get_map().rows[partition_id].is_serving() || is_mutated("salvage_serves_early"));
   }
   /// A recovery since the last followed map may have lost moves, and restored rows in which the
   /// server is a replica whose copy is deleted or outdated. Such a copy must start as failed.

@@ -127,6 +127,18 @@ class DevCluster:
     def list_servers(self):
         return {get_server_name(entry["id"]): entry for entry in self.query_json("server", "list")}
 
+    def accept_loss(self, *partition_ids):
+        """Gives up every copy that is unreadable, and returns the report."""
+        server_ids = ",".join(name.removeprefix("server-") for name in self.get_names("server"))
+        return self.query_json(
+            "cluster", "accept-loss", *partition_ids, "--give-up", server_ids, "--confirm-data-loss"
+        )
+
+    def delete_abandoned_copies(self, *names):
+        for name in names:
+            server_id = name.removeprefix("server-")
+            self.run_kobalt("damage", "delete-abandoned", server_id, "--confirm-data-loss")
+
     def wait_until_replaced(self, name):
         wait_until(lambda: name not in self.get_replica_names(), f"{name} holds no partition")
 

@@ -8,10 +8,6 @@ from verified_load import connect_nbd, read_range
 VOLUME_BYTES = 32 * MIB
 
 
-def accept_loss(cluster):
-    return cluster.query_json("cluster", "accept-loss", "--confirm-data-loss")
-
-
 def test_lost_write_caches_cost_only_the_last_writes(start_cluster, start_load):
     cluster = start_cluster(servers=4, partitions=256)
     idle, busy = (start_load(cluster.create_and_attach_volume(VOLUME_BYTES, name)) for name in "ab")
@@ -32,7 +28,7 @@ def test_lost_write_caches_cost_only_the_last_writes(start_cluster, start_load):
     cluster.try_start_processes(*servers, "--timeout", "3s")
     cluster.wait_for_health("unavailable")
 
-    report = accept_loss(cluster)
+    report = cluster.accept_loss()
     assert (report["emptied_partition_count"], report["salvaged_partition_count"]) == (0, 256)
     cluster.check_replicas_identical()
     idle.verify_volume()
@@ -67,7 +63,7 @@ def test_retained_copy_is_salvaged(start_cluster, start_load):
 
     cluster.try_start_processes(replaced, "--timeout", "3s")
     wait_until(lambda: cluster.list_servers()[replaced]["state"] != "down", "the server is back")
-    assert accept_loss(cluster)["salvaged_partition_count"] == 1
+    assert cluster.accept_loss()["salvaged_partition_count"] == 1
     load.verify_volume()
     cluster.check_replicas_identical()
 
@@ -94,7 +90,7 @@ def test_retained_copy_of_a_server_that_is_being_removed_is_salvaged(start_clust
     wait_for_up_servers(6)
     cluster.try_start_processes(removed, "--timeout", "3s")
     wait_for_up_servers(7)
-    accept_loss(cluster)
+    cluster.accept_loss()
     load.verify_volume()
 
 
@@ -120,7 +116,7 @@ def test_move_target_with_newer_writes_is_merged(start_cluster, start_load):
     cluster.try_start_processes(outdated, "--timeout", "3s")
     cluster.wait_for_health("unavailable")
     wait_until(lambda: cluster.list_servers()[outdated]["state"] != "down", "the server is back")
-    assert accept_loss(cluster)["emptied_partition_count"] == 0
+    assert cluster.accept_loss()["emptied_partition_count"] == 0
     load.verify_volume()
     cluster.check_replicas_identical()
 
@@ -136,7 +132,8 @@ def test_single_replica_is_copied_to_a_second_host(start_cluster, start_load, is
         cluster.kill_processes(*names)
         wait_until(lambda: cluster.get_status()["up_server_count"] == 1, f"{names} are down")
         cluster.wait_for_problem("no commit quorum")
-        accept_loss(cluster)
+        cluster.accept_loss()
+        cluster.delete_abandoned_copies(*names)
 
     lose_servers("server-2", "server-3")
     if is_second_server_new:
@@ -162,5 +159,5 @@ def test_loss_is_accepted_right_after_the_commit_quorum_ends(start_cluster, star
     # A stopped server is down at once, and counts in the commit quorum for up to 3 s more.
     cluster.stop_processes("server-2", "server-3")
     wait_until(lambda: cluster.get_status()["up_server_count"] == 1, "two servers are down")
-    assert accept_loss(cluster)["emptied_partition_count"] == 0
+    assert cluster.accept_loss()["emptied_partition_count"] == 0
     load.verify_volume()

@@ -147,5 +147,5 @@ def test_accepting_loss_needs_confirmation(start_cluster):
     assert "--confirm-data-loss" in error
     assert cluster.get_status()["health"] == "unavailable"
 
-    assert cluster.query_json("cluster", "accept-loss", "--confirm-data-loss")["partitions"]
+    assert cluster.accept_loss()["partitions"]
     cluster.wait_for_health("degraded")

@@ -113,7 +113,7 @@ def test_accepted_loss_restores_service_from_surviving_copy(
     cluster.run_kobalt("cluster", "accept-loss", check=False)
     assert cluster.get_status()["health"] == "unavailable"
 
-    cluster.run_kobalt("cluster", "accept-loss", "--confirm-data-loss")
+    cluster.accept_loss()
     cluster.wait_until_healthy()
     expected = BLOCK if wiped_count < 3 else bytes(BLOCK_BYTES)
     assert read_range(connect_nbd(cluster.attach_volume("disk")), 0, BLOCK_BYTES) == expected

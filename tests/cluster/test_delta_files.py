@@ -254,5 +254,5 @@ def test_standby_that_lost_data_is_no_longer_the_base(start_cluster, tmp_path, s
         wipe_disks(cluster.get_disk_paths(name))
     cluster.try_start_processes(*wiped_names, "--timeout=3s")
     cluster.wait_for_health("unavailable")
-    cluster.run_kobalt("cluster", "accept-loss", "--confirm-data-loss")
+    cluster.accept_loss()
     backups.check_base_refused("standby", "wednesday")

@@ -4,7 +4,7 @@ import os
 
 import nbd
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, TIMEOUT_SECONDS
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
 from gateway_support import SECOND_GATEWAY
 from test_network_failures import unstarted_cluster  # noqa: F401
 from verified_load import (
@@ -46,4 +46,19 @@ def test_write_is_neither_acknowledged_nor_read_after_the_server_returns(start_c
         is_completed(isolated, cookie, TIMEOUT_SECONDS)
     cluster.wait_for_health("ok")
     cluster.check_replicas_identical()
+    assert read_range(current, 0, BLOCK_BYTES) == OLD_BLOCK
+
+
+def test_write_of_an_outdated_epoch_is_not_read_after_accept_loss(start_cluster):
+    cluster = start_cluster(**OPTIONS)
+    *_, current = write_to_deposed_server(cluster)
+    wait_until(lambda: cluster.get_status()["partitions"]["healthy"] == 1, "the rebuild has ended")
+    cluster.kill_processes("gateway-1", *cluster.locate_replicas(0)[:2])
+    cluster.wait_for_health("unavailable")
+    cluster.restore_connectivity()
+    wait_until(
+        lambda: sum(server["is_up"] for server in cluster.list_servers().values()) == 5,
+        "the deposed server is back",
+    )
+    cluster.accept_loss()
     assert read_range(current, 0, BLOCK_BYTES) == OLD_BLOCK

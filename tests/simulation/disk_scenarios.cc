@@ -300,6 +300,7 @@ void accept_loss_beside_failed_replica(Scheduler& scheduler) {
   wipe_partition(cluster.get_server(1), 1);
   scheduler.run_for(5s);
   accept_loss(simulation);
+  discard_abandoned_copies(simulation);
   scheduler.run_for(5s);
   cluster.get_server(2).crash_process();
   enqueue_cover(simulation, OperationKind::kRead);

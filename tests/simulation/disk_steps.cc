@@ -6,8 +6,8 @@
 namespace kobalt {
 namespace {
 
-/// Waits until no server starts or merges, and returns the outage token.
-std::uint64_t wait_until_quiescent(Simulation& simulation) {
+/// Waits until no server starts or merges, and returns the last dry run.
+proto::AcceptLossReply wait_until_quiescent(Simulation& simulation) {
   proto::AcceptLossRequest request;
   request.set_is_dry_run(true);
   proto::AcceptLossReply reply;
@@ -15,7 +15,7 @@ std::uint64_t wait_until_quiescent(Simulation& simulation) {
     reply = simulation.cluster.get_operator().execute_request(kAcceptLoss, request);
     return reply.starting_server_count() + reply.merging_partition_count() == 0;
   });
-  return reply.outage_token();
+  return reply;
 }
 
 }  // namespace
@@ -57,7 +57,9 @@ void set_disk_goal(Simulation& simulation, const ServerNode& server, std::size_t
 proto::AcceptLossReply start_loss_acceptance(Simulation& simulation) {
   override_commit_quorum(simulation);
   proto::AcceptLossRequest request;
-  request.set_outage_token(wait_until_quiescent(simulation));
+  const proto::AcceptLossReply dry_run = wait_until_quiescent(simulation);
+  request.set_outage_token(dry_run.outage_token());
+  *request.mutable_given_up_server_ids() = dry_run.unreadable_server_ids();
   return simulation.cluster.get_operator().execute_request(kAcceptLoss, request);
 }
 
@@ -65,6 +67,16 @@ proto::AcceptLossReply accept_loss(Simulation& simulation) {
   proto::AcceptLossReply reply = start_loss_acceptance(simulation);
   wait_until_quiescent(simulation);
   return reply;
+}
+
+void discard_abandoned_copies(Simulation& simulation) {
+  const ClusterState state = read_etcd_state(simulation);
+  for (const auto& [server_id, entry] : state.get_map().servers) {
+    proto::AbandonedCopiesRequest request;
+    request.set_server_id(server_id);
+    request.set_known_epoch(state.get_map().epoch);
+    simulation.cluster.get_operator().execute_request(kDeleteAbandonedCopies, request);
+  }
 }
 
 }  // namespace kobalt

@@ -21,5 +21,6 @@ void set_disk_goal(Simulation& simulation, const ServerNode& server, std::size_t
 proto::AcceptLossReply accept_loss(Simulation& simulation);
 /// The same, without waiting for the merges.
 proto::AcceptLossReply start_loss_acceptance(Simulation& simulation);
+void discard_abandoned_copies(Simulation& simulation);
 
 }  // namespace kobalt

@@ -77,6 +77,7 @@ void accept_loss_and_converge(Simulation& simulation) {
   // After an operator has accepted the loss, only blocks that were written again are checked.
   std::ranges::for_each(simulation.workload.get_clients(), &Node::crash_process);
   accept_loss(simulation);
+  discard_abandoned_copies(simulation);
   simulation.remove_faults();
   simulation.workload.cover_volumes(OperationKind::kWrite);
   simulation.require_convergence();

@@ -107,6 +107,7 @@ void salvage_snapshots(Scheduler& scheduler) {
   scheduler.run_for(parameters.monitor.rebuild_delay + 5s);
 
   require_condition(accept_loss(simulation).emptied_partition_count() == 0, "no data is given up");
+  discard_abandoned_copies(simulation);
   simulation.require_convergence();
   snapshots.verify_snapshots();
 }

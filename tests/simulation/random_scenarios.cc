@@ -5,6 +5,7 @@
 
 #include "simulation/duplicate_gateways.h"
 #include "simulation/fault_schedule.h"
+#include "simulation/loss_steps.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
@@ -51,6 +52,16 @@ void run_recoverable_faults(Scheduler& scheduler) {
       gateways->verify_exports();
     }
   } while (random.generate_bool(kAnotherRoundProbability));
+}
+
+void run_accepted_losses(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, 8));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  run_faults(simulation, DamageLimit::kOneServer);
+  simulation.require_convergence();
+  accept_loss_beside_live_majority(simulation);
+  run_faults(simulation, DamageLimit::kOneServer);
+  simulation.require_convergence();
 }
 
 void run_unlimited_damage(Scheduler& scheduler) {
@@ -165,6 +176,7 @@ std::vector<Scenario> list_random_scenarios() {
           {"random_unlimited_damage", run_unlimited_damage},
           {"random_snapshots", run_faults_with_snapshots},
           {"random_etcd_losses", run_etcd_losses},
+          {"random_accepted_losses", run_accepted_losses},
           {"random_full_disks", run_faults_on_full_disks}};
 }
 

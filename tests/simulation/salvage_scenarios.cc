@@ -1,11 +1,9 @@
 // Scenarios in which an operator accepts a loss, and every readable copy must be used.
 
-#include <absl/strings/match.h>
-
-#include "monitor/servers/loss_acceptance.h"
 #include "protocol/messages/monitor_methods.h"
 #include "simulation/disk_inspector.h"
 #include "simulation/disk_steps.h"
+#include "simulation/loss_steps.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
@@ -96,7 +94,8 @@ void salvage_fourth_copy(Scheduler& scheduler) {
   require_salvage(simulation, simulation.environment.parameters.monitor.rebuild_delay + 5s);
 }
 
-/// The monitors restart during the first round of the salvage, or before the second.
+/// The monitors restart during the first round of the salvage, or before the second. A guest reads
+/// throughout.
 void resume_interrupted_salvage(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, 6));
   Cluster& cluster = simulation.cluster;
@@ -104,26 +103,20 @@ void resume_interrupted_salvage(Scheduler& scheduler) {
   simulation.remove_faults();
   scheduler.run_for(simulation.environment.parameters.monitor.rebuild_delay + 5s);
   start_loss_acceptance(simulation);
-  const auto count_unsalvaged_copies = [&] {
-    const ClusterState state = read_etcd_state(simulation);
-    return std::ranges::count_if(cluster.get_servers(), [&](const ServerNode& server) {
-      return awaits_salvage(state, {server.get_server_id(), 0});
-    });
-  };
-  const int max_count = simulation.random.choose_value({3, 4});
+  move_attachment(simulation);
+  enqueue_cover(simulation, OperationKind::kRead);
+  const int max_waiting_count = simulation.random.choose_value({0, 1});
   const Duration deadline = scheduler.get_time() + 60s;
-  for (auto count = count_unsalvaged_copies(); count == 0 || count > max_count;
-       count = count_unsalvaged_copies()) {
-    require_condition(scheduler.get_time() < deadline, "the state records the unmerged copies");
+  while (read_etcd_state(simulation).get_salvages().at(0).waiting_server_ids_size() >
+         max_waiting_count) {
+    require_condition(scheduler.get_time() < deadline, "the first round ends");
     scheduler.run_for(20ms);
   }
   std::ranges::for_each(cluster.get_monitors(), &Node::crash_process);
+  require_stall(simulation, 5s);
   simulation.remove_faults();
-  scheduler.run_for(30s);
-  require_condition(absl::StrContains(cluster.list_problems(), "has yet to merge"),
-                    "the status names the unfinished salvage");
-  require_condition(accept_loss(simulation).partition_ids_size() == 1, "the salvage resumes");
-  require_condition(count_unsalvaged_copies() == 0, "every copy is merged");
+  cluster.wait_until("the new leader merges every copy",
+                     [&] { return read_etcd_state(simulation).get_salvages().empty(); });
   simulation.require_convergence();
 }
 
@@ -206,6 +199,70 @@ void keep_damaged_disk_without_etcd(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+void give_up_live_majority(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, 7));
+  accept_loss_beside_live_majority(simulation);
+}
+
+/// Cuts the power of `count` complete replicas, and accepts their loss.
+proto::AcceptLossReply give_up_replicas(Simulation& simulation, std::size_t count) {
+  simulation.cluster.wait_until("the partition has three complete replicas", [&] {
+    const auto counts = simulation.cluster.get_operator().execute_request(kGetStatus).partitions();
+    return counts.healthy() == 1 && counts.moving() + counts.waiting_to_move() == 0;
+  });
+  simulation.scheduler.run_for(5s);
+  const std::array replicas = shuffle_replicas(simulation);
+  std::ranges::for_each(std::span(replicas).first(count), &Node::lose_power);
+  simulation.scheduler.run_for(8s);
+  return accept_loss(simulation);
+}
+
+void keep_abandoned_copies_unmerged(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, 7));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  give_up_replicas(simulation, 2);
+  simulation.remove_faults();
+  simulation.workload.cover_volumes(OperationKind::kRead);
+  require_condition(give_up_replicas(simulation, 3).emptied_partition_count() == 1,
+                    "a second accepted loss merges no abandoned copy");
+}
+
+void refuse_writes_to_single_member(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  give_up_replicas(simulation, 2);
+  simulation.workload.cover_volumes(OperationKind::kRead);
+  enqueue_cover(simulation, OperationKind::kWrite);
+  require_stall(simulation, 10s);
+  discard_abandoned_copies(simulation);
+  simulation.require_convergence();
+}
+
+/// A replaced server retains a write that no quorum stored, and a guest has read the older blocks.
+void ignore_superseded_copy(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, 7));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& deposed = *write_to_one_replica(simulation)[0];
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::crash_process);
+  deposed.crash_process();
+  scheduler.run_for(5s);
+  std::ranges::for_each(simulation.cluster.get_servers(), &Node::clear_loss_probabilities);
+  simulation.environment.network.unblock_all_links();
+  wait_until_replaced(simulation, deposed);
+  scheduler.run_for(20s);
+  simulation.workload.remove_faults();
+  simulation.workload.cover_volumes(OperationKind::kRead);
+  const auto [first, second, survivor] = shuffle_replicas(simulation);
+  first->retire_node();
+  second->retire_node();
+  survivor->crash_process();
+  simulation.remove_faults();
+  scheduler.run_for(8s);
+  require_condition(accept_loss(simulation).salvaged_partition_count() == 0,
+                    "the superseded copy is not merged");
+  simulation.workload.cover_volumes(OperationKind::kRead);
+}
+
 }  // namespace
 
 std::vector<Scenario> list_salvage_scenarios() {
@@ -215,6 +272,10 @@ std::vector<Scenario> list_salvage_scenarios() {
           {"resume_interrupted_salvage", resume_interrupted_salvage},
           {"keep_retained_copy_until_salvage", keep_retained_copy_until_salvage},
           {"keep_damaged_disk_without_etcd", keep_damaged_disk_without_etcd},
+          {"give_up_live_majority", give_up_live_majority},
+          {"keep_abandoned_copies_unmerged", keep_abandoned_copies_unmerged},
+          {"refuse_writes_to_single_member", refuse_writes_to_single_member},
+          {"ignore_superseded_copy", ignore_superseded_copy},
           {"salvage_damaged_disk", salvage_damaged_disk}};
 }
 

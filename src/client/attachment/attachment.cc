@@ -50,6 +50,15 @@ void Attachment::extend_lease(TimePoint start_time, TimePoint expiry_time) {
   }
 }
 
+bool Attachment::raise_min_epoch(Epoch epoch) {
+  if (epoch <= state_.min_epoch) {
+    return false;
+  }
+  state_.min_epoch = epoch;
+  router_.send_batches(/*includes_empty=*/true);
+  return true;
+}
+
 void Attachment::call_when_writable(Task task) {
   writable_task_ = std::move(task);
   check_writable();
@@ -113,6 +122,7 @@ proto::Attachment Attachment::build_renewal() const {
   proto::Attachment renewal;
   renewal.set_volume_id(state_.volume_id);
   renewal.set_generation(state_.generation);
+  renewal.set_min_epoch(state_.min_epoch);
   renewal.set_settings_revision(settings_revision_);
   if (has_pending_snapshot_ && are_lower_layers_settled()) {
     renewal.set_settled_layer(state_.layers.get_top());

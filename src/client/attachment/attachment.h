@@ -83,6 +83,7 @@ class Attachment final : private LeaseHolder, private OperationDriver::Listener 
  private:
   [[nodiscard]] proto::Attachment build_renewal() const override;
   void apply_settings(const proto::VolumeInfo& volume) override;
+  bool raise_min_epoch(Epoch epoch) override;
   void handle_abandoned_write() override { sweep_.start_sweep(); }
   /// A clone's absent block is not zero, and a rewrite above a snapshot would not decide its
   /// content.

@@ -190,10 +190,10 @@ void ChunkRouter::queue_for_shard(std::size_t member_index, ShardOperation opera
   }
 }
 
-void ChunkRouter::send_batches() {
+void ChunkRouter::send_batches(bool includes_empty) {
   is_send_scheduled_ = false;
   for (auto& [member_index, batch] : batches_) {
-    if (!batch.operations.empty()) {
+    if (includes_empty || !batch.operations.empty()) {
       batch.attachment = chunks_.attachment;
       batch.last_sequence = chunks_.last_sequence;
       host_->send_batch(router_id_, member_index, std::exchange(batch, {}));

@@ -33,6 +33,8 @@ class ChunkRouter {
   void wait_for_replication(Task task);
   /// Fails the operations of other threads, and ends the shards.
   void fail_operations();
+  /// An empty batch tells its shard only the attachment's state.
+  void send_batches(bool includes_empty = false);
 
   /// Returns whether another thread has a write that has not completed on this one.
   [[nodiscard]] bool has_write() const {
@@ -77,7 +79,6 @@ class ChunkRouter {
   Operation remove_operation(std::size_t operation_id);
   void submit_operation(Operation operation, bool has_moved);
   void queue_for_shard(std::size_t member_index, ShardOperation operation);
-  void send_batches();
   void handle_results(ShardResults results);
   void handle_result(std::size_t operation_id, Result<ChunkFragment>& result);
   void take_chunk_back(ChunkIndex chunk_index, const std::vector<std::size_t>& held_ids);

@@ -102,6 +102,9 @@ void LeaseRenewer::handle_renewal(const proto::RenewLeasesRequest& request, Time
   const TimePoint expiry_time = send_time + lease_duration - lease_duration / kDriftMarginDivisor;
   for (const proto::Attachment& renewed : request.attachments()) {
     if (LeaseHolder* attachment = find_attachment(renewed)) {
+      if (attachment->raise_min_epoch(reply.min_epoch())) {
+        next_delay_ = kMinRenewalInterval;
+      }
       attachment->extend_lease(send_time, expiry_time);
     }
   }

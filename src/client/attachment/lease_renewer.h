@@ -17,6 +17,8 @@ class LeaseHolder {
  public:
   [[nodiscard]] virtual proto::Attachment build_renewal() const = 0;
   virtual void extend_lease(TimePoint start_time, TimePoint expiry_time) = 0;
+  /// Returns whether `epoch` is higher than before.
+  virtual bool raise_min_epoch(Epoch epoch) = 0;
   virtual void apply_settings(const proto::VolumeInfo& volume) = 0;
   /// Must call LeaseRenewer::remove_holder.
   virtual void fence_attachment() = 0;

@@ -27,6 +27,8 @@ struct AttachmentState {
   TimePoint lease_start_time = TimePoint::min();
   TimePoint lease_expiry_time = TimePoint::min();
   bool is_fenced = false;
+  /// Rule R13: a quorum of an earlier epoch may consist of copies that were given up.
+  Epoch min_epoch = 0;
 
   [[nodiscard]] bool is_read_only() const { return generation == 0; }
 

@@ -26,7 +26,7 @@ struct ChunkStates {
   /// Has no member while the map is older than the attachment.
   [[nodiscard]] ReplicaSet locate_chunk(ChunkIndex chunk_index) const {
     const ClusterMap& map = cluster.get_map();
-    if (map.epoch < attachment.first_epoch) {
+    if (map.epoch < attachment.first_epoch || map.epoch < attachment.min_epoch) {
       return {};
     }
     return {map, map.locate_chunk(attachment.volume_id, chunk_index)};

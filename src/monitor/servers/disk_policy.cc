@@ -290,7 +290,8 @@ bool DiskPolicy::are_retained_copies_unneeded(ServerId server_id) const {
     // A replica that is down or missing may need this server to replace it, so it cannot be
     // awaited.
     const ServerSet& replicas = state_.get_map().rows[partition_id].replicas;
-    if (!replicas.has_majority(has_state(CopyState::kComplete, CopyState::kComplete)) ||
+    if (state_.is_abandoned(copy->first) || !state_.get_map().rows[partition_id].is_serving() ||
+        !replicas.has_majority(has_state(CopyState::kComplete, CopyState::kComplete)) ||
         std::ranges::any_of(replicas, has_state(CopyState::kRecovering, CopyState::kIncomplete))) {
       return false;
     }

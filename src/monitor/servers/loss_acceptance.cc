@@ -1,143 +1,70 @@
 #include "monitor/servers/loss_acceptance.h"
 
 #include <absl/algorithm/container.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
 #include <vector>
 
+#include "base/map_lookup.h"
 #include "base/mutation.h"
-#include "protocol/messages/commit_methods.h"
+#include "monitor/catalog/salvage_fence.h"
+#include "monitor/servers/orphaned_copies.h"
+#include "protocol/messages/given_up_servers.h"
 
 namespace kobalt {
 namespace {
 
-/// Returns, for each partition, the servers that retain a copy, the last to leave first.
-std::vector<std::vector<ServerId>> list_retaining_servers(const ClusterState& state) {
-  absl::btree_multimap<Epoch, ReplicaKey, std::greater<>> copies;
-  for (const auto& [copy, leave_epoch] : state.get_retained_copies()) {
-    copies.emplace(leave_epoch, copy);
-  }
-  std::vector<std::vector<ServerId>> servers(state.get_map().rows.size());
-  for (const auto& [leave_epoch, copy] : copies) {
-    servers[copy.partition_id].push_back(copy.server_id);
-  }
-  return servers;
-}
-
-/// Returns whether the merge of the unsalvaged `copy` is deferred until its server is up, because
-/// it may be the target of a move that a recovery has lost.
-bool is_merge_deferred(const ClusterState& state, const ServerTracker& tracker, ReplicaKey copy) {
-  return spans_recovery(0, state.get_map().epoch) && !tracker.is_up(copy.server_id) &&
-         state.get_retained_copies().contains(copy);
-}
-
-absl::btree_set<PartitionId> list_unsalvaged_partitions(const ClusterState& state,
-                                                        const ServerTracker& tracker) {
-  absl::btree_set<PartitionId> partition_ids;
-  for (const auto& [server_id, entry] : state.get_map().servers) {
-    for (const PartitionId id : state.get_servers().at(server_id).unsalvaged_partition_ids()) {
-      if (!is_merge_deferred(state, tracker, {server_id, id})) {
-        partition_ids.insert(id);
-      }
+void describe_plans(const absl::btree_map<PartitionId, SalvagePlan>& plans,
+                    proto::AcceptLossReply& reply) {
+  absl::btree_set<ServerId> unreadable_ids;
+  for (const auto& [partition_id, plan] : plans) {
+    unreadable_ids.insert(plan.unreadable_ids.begin(), plan.unreadable_ids.end());
+    if (plan.readable_ids.empty()) {
+      reply.set_emptied_partition_count(reply.emptied_partition_count() + 1);
+    } else if (plan.has_old_copy) {
+      reply.set_salvaged_partition_count(reply.salvaged_partition_count() + 1);
+    } else if (!plan.has_complete_voter) {
+      reply.set_incomplete_partition_count(reply.incomplete_partition_count() + 1);
     }
   }
-  return partition_ids;
-}
-
-void set_unsalvaged_copy(ChangeDraft& draft, ReplicaKey copy, bool is_unsalvaged) {
-  if (is_unsalvaged ==
-      absl::c_binary_search(draft.find_record(copy.server_id)->unsalvaged_partition_ids(),
-                            copy.partition_id)) {
-    return;
-  }
-  auto& ids = *draft.edit_record(copy.server_id).mutable_unsalvaged_partition_ids();
-  if (is_unsalvaged) {
-    ids.Add(copy.partition_id);
-    std::rotate(std::lower_bound(ids.begin(), ids.end() - 1, copy.partition_id), ids.end() - 1,
-                ids.end());
-  } else {
-    ids.erase(absl::c_lower_bound(ids, copy.partition_id));
-  }
-}
-
-/// Records that exactly the copies of `server_ids` and the deferred ones remain to be merged.
-void set_unsalvaged_copies(ChangeDraft& draft, const ServerTracker& tracker,
-                           PartitionId partition_id, const std::vector<ServerId>& server_ids) {
-  if (!draft.is_finalized() || is_mutated("salvage_forgets_remaining_copies")) {
-    return;
-  }
-  for (const auto& [server_id, entry] : draft.get_state().get_map().servers) {
-    const bool remains = absl::c_linear_search(server_ids, server_id);
-    if (remains || !is_merge_deferred(draft.get_state(), tracker, {server_id, partition_id})) {
-      set_unsalvaged_copy(draft, {server_id, partition_id}, remains);
-    }
-  }
+  reply.mutable_unreadable_server_ids()->Add(unreadable_ids.begin(), unreadable_ids.end());
 }
 
 }  // namespace
 
-bool awaits_salvage(const ClusterState& state, ReplicaKey copy) {
-  return absl::c_binary_search(state.get_servers().at(copy.server_id).unsalvaged_partition_ids(),
-                               copy.partition_id);
-}
-
-void LossAcceptance::SalvagedRow::start_round(const ServerSet& kept) {
-  // Guests write between the rounds, and each of their quorums includes one of any two servers.
-  servers = kept.size() == kReplicaCount ? ServerSet{kept[0], kept[1]} : kept;
-  while (servers.size() < kReplicaCount && !waiting.empty()) {
-    if (!servers.contains(waiting.front())) {
-      servers.push_back(waiting.front());
-    }
-    waiting.erase(waiting.begin());
-  }
-}
-
-std::vector<ReplicaKey> LossAcceptance::list_orphaned_copies() const {
-  std::vector<ReplicaKey> copies;
-  for (const auto& [server_id, entry] : state_.get_map().servers) {
-    for (const PartitionId partition_id : tracker_.get_view(server_id).nonmember_copies) {
-      if (state_.is_finalized() && !state_.get_map().rows[partition_id].has_member(server_id) &&
-          !state_.get_retained_copies().contains({server_id, partition_id})) {
-        copies.push_back({server_id, partition_id});
-      }
-    }
-  }
-  std::ranges::sort(copies);
-  return copies;
-}
-
-bool LossAcceptance::record_orphaned_copies(ChangeDraft& draft) const {
-  if (draft.has_row_edits()) {
-    return false;
-  }
-  const std::vector<ReplicaKey> copies = list_orphaned_copies();
-  for (const ReplicaKey copy : copies) {
-    draft.put_retained_copy(copy);
-    set_unsalvaged_copy(draft, copy, true);
-  }
-  return !copies.empty();
-}
-
 bool LossAcceptance::has_lost_majority(PartitionId partition_id) const {
-  const ServerSet& replicas = state_.get_map().rows[partition_id].replicas;
+  const PartitionRow& row = state_.get_map().rows[partition_id];
   const auto get_state = [&](ServerId id) { return tracker_.get_copy_state(id, partition_id); };
-  return !replicas.empty() && !salvaged_rows_.contains(partition_id) &&
-         std::ranges::count(replicas, CopyState::kUnreported, get_state) == 0 &&
-         !replicas.has_majority([&](ServerId id) { return get_state(id) > CopyState::kFailed; });
+  return !row.replicas.empty() &&
+         (!row.is_serving() ||
+          (std::ranges::count(row.replicas, CopyState::kUnreported, get_state) == 0 &&
+           !row.replicas.has_majority(
+               [&](ServerId id) { return get_state(id) > CopyState::kFailed; })));
+}
+
+bool LossAcceptance::can_run_round(PartitionId partition_id) const {
+  const PartitionRow& row = state_.get_map().rows[partition_id];
+  return row.state == RowState::kSalvaging &&
+         std::ranges::all_of(row.replicas, [&](ServerId server_id) {
+           const ServerView& view = tracker_.get_view(server_id);
+           return tracker_.is_up(server_id) && (!view.missing_partitions.contains(partition_id) ||
+                                                view.salvageable_partitions.contains(partition_id));
+         });
 }
 
 Result<std::vector<PartitionId>> LossAcceptance::select_partitions(
     const proto::AcceptLossRequest& request) const {
   const std::size_t partition_count = state_.get_map().rows.size();
-  const absl::btree_set<PartitionId> unsalvaged = list_unsalvaged_partitions(state_, tracker_);
+  const absl::btree_set<PartitionId> orphaned_ids = list_orphaned_partitions(state_);
   for (const PartitionId partition_id : request.partition_ids()) {
     if (partition_id >= partition_count) {
       return make_error(ErrorCode::kInvalidArgument, "partition {} is not below partition_count={}",
                         partition_id, partition_count);
     }
-    if (!has_lost_majority(partition_id) && !unsalvaged.contains(partition_id)) {
+    if (!has_lost_majority(partition_id) && !orphaned_ids.contains(partition_id)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "partition {} has not lost a majority of its replicas; see `kobalt status`",
                         partition_id);
@@ -145,61 +72,11 @@ Result<std::vector<PartitionId>> LossAcceptance::select_partitions(
   }
   std::vector<PartitionId> selected(request.partition_ids().begin(), request.partition_ids().end());
   for (PartitionId id = 0; request.partition_ids().empty() && id < partition_count; ++id) {
-    if (has_lost_majority(id) || unsalvaged.contains(id)) {
+    if (has_lost_majority(id) || orphaned_ids.contains(id)) {
       selected.push_back(id);
     }
   }
   return selected;
-}
-
-LossAcceptance::Holders LossAcceptance::find_holders(
-    PartitionId partition_id, const std::vector<ServerId>& retaining_servers) const {
-  const PartitionRow& row = state_.get_map().rows[partition_id];
-  Holders holders;
-  const auto add_holder = [&](ServerId server_id, bool is_old_copy) {
-    if (std::ranges::count(holders.servers, server_id) == 0 && tracker_.is_up(server_id) &&
-        tracker_.get_view(server_id).heartbeat.has_disk_heartbeat() &&
-        !(is_old_copy && is_mutated("salvage_ignores_old_copies"))) {
-      holders.servers.push_back(server_id);
-      holders.has_old_copy |= is_old_copy;
-    }
-  };
-  for (const ServerId server_id : row.replicas) {
-    if (const CopyState state = tracker_.get_copy_state(server_id, partition_id);
-        state > CopyState::kFailed) {
-      holders.servers.push_back(server_id);
-      ++holders.voter_count;
-      holders.has_complete_voter |= state == CopyState::kComplete;
-    }
-  }
-  // Guests read after the first round, and the targets of a lost move have the latest writes.
-  for (const ServerId server_id : retaining_servers) {
-    if (tracker_.get_view(server_id).nonmember_copies.contains(partition_id) &&
-        awaits_salvage(state_, {server_id, partition_id})) {
-      add_holder(server_id, true);
-    }
-  }
-  const bool has_orphaned_copy = holders.has_old_copy;
-  for (const ServerId server_id : row.get_members()) {
-    const ServerView& view = tracker_.get_view(server_id);
-    const bool is_on_failed_disk = view.salvageable_partitions.contains(partition_id);
-    if (is_on_failed_disk || !view.missing_partitions.contains(partition_id)) {
-      add_holder(server_id, is_on_failed_disk);
-    }
-  }
-  const std::size_t member_count = holders.servers.size();
-  for (const ServerId server_id : retaining_servers) {
-    const ServerView& view = tracker_.get_view(server_id);
-    if (!view.has_absent_disk() || view.salvageable_partitions.contains(partition_id)) {
-      add_holder(server_id, true);
-    }
-  }
-  // The newest retained copy may be the only intact one, and a salvage can end after one round.
-  if (!holders.has_complete_voter && !has_orphaned_copy && member_count >= kReplicaCount &&
-      holders.servers.size() > member_count && !is_mutated("salvage_stops_at_three_copies")) {
-    std::swap(holders.servers[kReplicaCount - 1], holders.servers[member_count]);
-  }
-  return holders;
 }
 
 absl::btree_set<ServerId> LossAcceptance::find_servers_with_needed_disk(
@@ -261,15 +138,14 @@ ServerSet LossAcceptance::select_writable(const ServerSet& servers,
 
 Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
     ChangeDraft& draft, std::uint64_t outage_token, const proto::AcceptLossRequest& request) {
-  const bool has_unrecorded_copy = !list_orphaned_copies().empty();
   const std::uint32_t starting_count =
-      std::max(tracker_.count_starting_servers(), has_unrecorded_copy ? 1U : 0U);
+      std::max(tracker_.count_starting_servers(),
+               list_unrecorded_copies(state_, tracker_).empty() ? 0U : 1U);
   if (!request.is_dry_run() &&
-      (request.outage_token() != outage_token || is_salvaging() || starting_count > 0)) {
-    return make_error(
-        ErrorCode::kConflict,
-        "the servers' states or the leader changed during the command, a server is "
-        "starting, or an earlier command is still running; see `kobalt status` and try again");
+      (request.outage_token() != outage_token || starting_count > 0 || draft.has_row_edits())) {
+    return make_error(ErrorCode::kConflict,
+                      "the servers' states or the leader changed during the command, or a server "
+                      "is starting; see `kobalt status` and try again");
   }
   const Result<std::vector<PartitionId>> partition_ids = select_partitions(request);
   if (!partition_ids) {
@@ -282,164 +158,215 @@ Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
   if (!request.is_dry_run()) {
     servers_with_needed_disk_ = find_servers_with_needed_disk(*partition_ids, retaining_servers);
   }
-  std::vector<std::pair<PartitionId, Holders>> edits;
-  for (const PartitionId partition_id : *partition_ids) {
-    const Holders holders = find_holders(partition_id, retaining_servers[partition_id]);
-    if (!request.is_dry_run() && !has_lost_majority(partition_id) &&
-        2 * holders.voter_count <= state_.get_map().rows[partition_id].replicas.size()) {
-      return make_error(ErrorCode::kConflict,
-                        "the replicas of partition {} have not reported yet; try again",
-                        partition_id);
-    }
-    if (holders.servers.empty()) {
-      if (const auto substitute = select_substitute(partition_id);
-          !substitute && !request.is_dry_run()) {
+  absl::btree_map<PartitionId, SalvagePlan> plans;
+  for (const PartitionId id : *partition_ids) {
+    plans[id] = plan_salvage(state_, tracker_, id, retaining_servers[id]);
+    if (plans[id].readable_ids.empty() && !request.is_dry_run()) {
+      if (const Result<ServerId> substitute = select_substitute(id); !substitute) {
         return forward_error(substitute);
       }
-      reply.set_emptied_partition_count(reply.emptied_partition_count() + 1);
-    } else if (holders.has_old_copy) {
-      reply.set_salvaged_partition_count(reply.salvaged_partition_count() + 1);
-    } else if (!holders.has_complete_voter) {
-      reply.set_incomplete_partition_count(reply.incomplete_partition_count() + 1);
     }
-    edits.emplace_back(partition_id, holders);
   }
+  describe_plans(plans, reply);
   if (!request.is_dry_run()) {
-    spdlog::warn("an operator accepts the loss of copies of {} partitions", edits.size());
+    if (const Result<void> allowed =
+            check_enabled(draft, Feature::kFinalLossAcceptance, "accepting a loss").and_then([&] {
+              return check_given_up(request, reply);
+            });
+        !allowed) {
+      return forward_error(allowed);
+    }
+    spdlog::warn("an operator accepts the loss of copies of {} partitions", plans.size());
     tracker_.record_accepted_loss();
-    ++step_id_;
-    merge_epoch_ = 0;
-    for (auto& [partition_id, holders] : edits) {
-      SalvagedRow row{.waiting = holders.servers,
-                      .initial_replicas = state_.get_map().rows[partition_id].replicas};
-      row.start_round({});
-      if (holders.servers.size() > holders.voter_count) {
-        salvaged_rows_[partition_id] = std::move(row);
-      } else {
-        set_unsalvaged_copies(draft, tracker_, partition_id, {});
-        if (has_lost_majority(partition_id)) {
-          put_row(draft, partition_id, row.servers);
-        }
-      }
+    rounds_.clear();
+    unstorable_ids_.clear();
+    for (const auto& [partition_id, plan] : plans) {
+      begin_salvage(draft, partition_id, plan);
     }
   }
-  reply.set_merging_partition_count(salvaged_rows_.size());
+  reply.set_altered_snapshot_count(
+      mark_altered_snapshots(draft, *partition_ids, request.is_dry_run()));
+  reply.set_merging_partition_count(
+      std::ranges::count_if(state_.get_salvages(), [&](const auto& entry) {
+        return can_run_round(entry.first) && !unstorable_ids_.contains(entry.first);
+      }));
   reply.set_starting_server_count(starting_count);
   return reply;
 }
 
-/// Adds a substitute to `servers` if none of them can store the partition.
-void LossAcceptance::put_row(ChangeDraft& draft, PartitionId partition_id, ServerSet& servers) {
-  if (select_writable(servers, partition_id).empty()) {
-    const Result<ServerId> substitute = select_substitute(partition_id);
-    if (!substitute) {
-      spdlog::warn("{}", substitute.error().message);
-      return;
+void LossAcceptance::begin_salvage(ChangeDraft& draft, PartitionId partition_id,
+                                   const SalvagePlan& plan) {
+  const proto::SalvageRecord* previous = find_value(state_.get_salvages(), partition_id);
+  proto::SalvageRecord salvage;
+  salvage.set_partition_id(partition_id);
+  salvage.set_begin_epoch(draft.get_next_epoch());
+  salvage.mutable_waiting_server_ids()->Add(plan.readable_ids.begin(), plan.readable_ids.end());
+  salvage.mutable_superseded_server_ids()->Add(plan.superseded_ids.begin(),
+                                               plan.superseded_ids.end());
+  salvage.set_needs_fence(!plan.unreadable_ids.empty() ||
+                          (previous != nullptr && previous->needs_fence()));
+  for (const auto* server_ids : {&plan.readable_ids, &plan.unreadable_ids}) {
+    for (const ServerId server_id : *server_ids) {
+      unmark_orphaned_copy(draft, {server_id, partition_id});
     }
-    ServerSet extended{*substitute};
-    for (const ServerId server_id : servers) {
-      if (extended.size() < kReplicaCount && server_id != *substitute) {
-        extended.push_back(server_id);
-      }
-    }
-    servers = extended;
-    tracker_.edit_assessment(*substitute).is_release_forced =
-        tracker_.get_view(*substitute).has_absent_disk();
   }
-  draft.put_row(partition_id, {.replicas = servers});
-  draft.invalidate_content_ids();
+  // The substitute of an emptied partition may be a member that replaces its unreadable disk.
+  const ServerId substitute_id = plan.readable_ids.empty() ? *select_substitute(partition_id) : 0;
+  for (const ServerId server_id : plan.unreadable_ids) {
+    if (server_id != substitute_id && !is_mutated("salvage_abandons_nothing")) {
+      draft.abandon_copy({server_id, partition_id});
+    }
+  }
+  plan.readable_ids.empty() ? add_substitute(draft, std::move(salvage))
+                            : put_round(draft, std::move(salvage), {});
+}
+
+void LossAcceptance::put_round(ChangeDraft& draft, proto::SalvageRecord salvage,
+                               ServerSet servers) {
+  const PartitionId partition_id = salvage.partition_id();
+  auto& waiting_ids = *salvage.mutable_waiting_server_ids();
+  while (servers.size() < kReplicaCount && !waiting_ids.empty()) {
+    if (!servers.contains(waiting_ids[0])) {
+      servers.push_back(waiting_ids[0]);
+    }
+    waiting_ids.erase(waiting_ids.begin());
+  }
+  if (is_mutated("salvage_stops_at_three_copies")) {
+    waiting_ids.Clear();
+  }
   for (const ServerId server_id : servers) {
     if (state_.get_retained_copies().contains({server_id, partition_id})) {
       draft.erase_retained_copy({server_id, partition_id});
     }
   }
+  draft.put_row(partition_id, {.replicas = servers,
+                               .state = RowState::kSalvaging,
+                               .forced_epoch = state_.get_map().rows[partition_id].forced_epoch});
+  draft.put_salvage(std::move(salvage));
+  draft.invalidate_content_ids();
 }
 
-bool LossAcceptance::advance_salvage(ChangeDraft& draft) {
-  if (!is_step_complete()) {
+void LossAcceptance::add_substitute(ChangeDraft& draft, proto::SalvageRecord salvage) {
+  const Result<ServerId> substitute = select_substitute(salvage.partition_id());
+  if (!substitute) {
+    unstorable_ids_.insert(salvage.partition_id());
+    return;
+  }
+  unstorable_ids_.erase(salvage.partition_id());
+  tracker_.edit_assessment(*substitute).is_release_forced =
+      tracker_.get_view(*substitute).has_absent_disk();
+  put_round(draft, std::move(salvage), {*substitute});
+}
+
+bool LossAcceptance::advance_salvage(ChangeDraft& draft, bool are_holders_fenced) {
+  check_invariants();
+  follow_rounds();
+  if (!is_step_complete() || (merge_epoch_ != 0 && !are_holders_fenced)) {
     return false;
   }
-  merge_epoch_ == 0 ? begin_merges(draft) : finish_round(draft);
   ++step_id_;
+  if (std::exchange(merge_epoch_, 0) == 0) {
+    begin_merges(draft);
+  } else {
+    for (const auto& [partition_id, servers] : rounds_) {
+      finish_round(draft, state_.get_salvages().at(partition_id));
+    }
+  }
   return draft.has_row_edits();
 }
 
-bool LossAcceptance::is_step_complete() {
-  absl::btree_set<ServerId> server_ids;
-  for (const auto& [partition_id, row] : salvaged_rows_) {
-    server_ids.insert(row.servers.begin(), row.servers.end());
-  }
-  for (const ServerId server_id : server_ids) {
-    if (!state_.get_map().servers.contains(server_id) || !tracker_.is_up(server_id)) {
-      spdlog::warn("server {} is down, so the salvage of its partitions ends early", server_id);
-      absl::erase_if(salvaged_rows_,
-                     [&](const auto& entry) { return entry.second.servers.contains(server_id); });
+void LossAcceptance::follow_rounds() {
+  absl::btree_map<PartitionId, ServerSet> rounds;
+  absl::btree_map<ServerId, Incarnation> incarnations;
+  for (const auto& [partition_id, salvage] : state_.get_salvages()) {
+    if (can_run_round(partition_id)) {
+      rounds[partition_id] = state_.get_map().rows[partition_id].replicas;
+      for (const ServerId server_id : rounds[partition_id]) {
+        incarnations[server_id] = state_.get_map().servers.at(server_id).incarnation;
+      }
     }
   }
-  return is_salvaging() && std::ranges::all_of(server_ids, [&](ServerId server_id) {
-           const ServerView& view = tracker_.get_view(server_id);
-           return !view.heartbeat.has_disk_heartbeat() ||
-                  (view.heartbeat.disk_heartbeat().completed_salvage_step_id() == step_id_ &&
-                   view.report_epoch != 0);
-         });
+  if (rounds != rounds_ || incarnations != incarnations_) {
+    rounds_ = std::move(rounds);
+    incarnations_ = std::move(incarnations);
+    merge_epoch_ = 0;
+    ++step_id_;
+  }
+}
+
+bool LossAcceptance::is_step_complete() const {
+  return !rounds_.empty() && std::ranges::all_of(incarnations_, [&](const auto& entry) {
+    const ServerView& view = tracker_.get_view(entry.first);
+    return view.heartbeat.disk_heartbeat().completed_salvage_step_id() == step_id_;
+  }) && std::ranges::all_of(rounds_, [&](const auto& round) {
+    // An earlier report does not tell whether the copy is writable.
+    return std::ranges::all_of(round.second, [&](ServerId server_id) {
+      return tracker_.get_view(server_id).report_epoch >=
+             std::max<Epoch>(1, state_.get_membership_epoch(server_id, round.first));
+    });
+  });
 }
 
 void LossAcceptance::begin_merges(ChangeDraft& draft) {
-  // After a move, only a majority of the new replicas is sure to have the guests' latest writes.
-  absl::erase_if(salvaged_rows_, [&](const auto& entry) {
-    const SalvagedRow& row = entry.second;
-    const ServerSet& replicas = state_.get_map().rows[entry.first].replicas;
-    return replicas != row.initial_replicas &&
-           !replicas.has_majority([&](ServerId id) { return row.servers.contains(id); });
-  });
-  for (auto& [partition_id, row] : salvaged_rows_) {
-    std::vector<ServerId> unsalvaged = row.waiting;
-    unsalvaged.insert(unsalvaged.end(), row.servers.begin(), row.servers.end());
-    set_unsalvaged_copies(draft, tracker_, partition_id, unsalvaged);
-    put_row(draft, partition_id, row.servers);
+  for (const auto& [partition_id, servers] : rounds_) {
+    if (select_writable(servers, partition_id).empty()) {
+      proto::SalvageRecord salvage = state_.get_salvages().at(partition_id);
+      salvage.mutable_waiting_server_ids()->Add(servers.begin(), servers.end());
+      add_substitute(draft, std::move(salvage));
+    }
   }
-  absl::erase_if(salvaged_rows_, [&](const auto& entry) {
-    return select_writable(entry.second.servers, entry.first).empty();
-  });
-  merge_epoch_ = draft.get_next_epoch();
+  merge_epoch_ = draft.has_row_edits() ? 0 : state_.get_map().epoch;
 }
 
-void LossAcceptance::finish_round(ChangeDraft& draft) {
-  for (auto& [partition_id, row] : std::exchange(salvaged_rows_, {})) {
-    const ServerSet writable = select_writable(row.servers, partition_id);
-    const PartitionRow& present = state_.get_map().rows[partition_id];
-    if (writable.empty() || present.replicas != row.servers) {
-      continue;
-    }
-    set_unsalvaged_copies(draft, tracker_, partition_id, row.waiting);
-    // An id that was computed during the merges may be that of the content before them.
-    draft.invalidate_content_ids();
-    if (!row.waiting.empty() && !is_mutated("salvage_stops_at_three_copies")) {
-      row.initial_replicas = present.replicas;
-      row.start_round(writable);
-      salvaged_rows_[partition_id] = std::move(row);
-    } else if (writable != row.servers && !present.is_moving()) {
-      // The read-only copies have been merged from, and leave.
-      draft.put_row(partition_id, {.replicas = writable});
+void LossAcceptance::finish_round(ChangeDraft& draft, proto::SalvageRecord salvage) {
+  const PartitionId partition_id = salvage.partition_id();
+  const ServerSet writable = select_writable(rounds_.at(partition_id), partition_id);
+  if (writable.empty()) {
+    return;
+  }
+  if (!salvage.waiting_server_ids().empty() || writable != rounds_.at(partition_id)) {
+    // The read-only copies have been merged from, and leave.
+    put_round(draft, std::move(salvage),
+              writable.size() == kReplicaCount ? ServerSet{writable[0], writable[1]} : writable);
+    return;
+  }
+  for (const std::uint32_t server_id : salvage.superseded_server_ids()) {
+    if (const ReplicaKey copy{static_cast<ServerId>(server_id), partition_id};
+        state_.get_retained_copies().contains(copy)) {
+      draft.abandon_copy(copy);
     }
   }
-  merge_epoch_ = 0;
+  draft.put_row(partition_id, {.replicas = writable, .forced_epoch = draft.get_next_epoch()});
+  draft.invalidate_content_ids();
+  salvage.set_begin_epoch(0);
+  draft.put_salvage(std::move(salvage));
 }
 
 void LossAcceptance::amend_orders(ServerId server_id, proto::DiskOrders& orders) const {
-  for (const auto& [partition_id, row] : salvaged_rows_) {
-    if (row.servers.contains(server_id) || std::ranges::count(row.waiting, server_id) > 0) {
-      orders.mutable_salvage()->add_partition_ids(partition_id);
+  bool has_unmerged_copy = !state_.get_servers().at(server_id).unsalvaged_partition_ids().empty();
+  for (const auto& [partition_id, salvage] : state_.get_salvages()) {
+    if (state_.get_map().rows[partition_id].has_member(server_id) ||
+        absl::c_linear_search(salvage.waiting_server_ids(), server_id)) {
+      if (rounds_.contains(partition_id)) {
+        orders.mutable_salvage()->add_partition_ids(partition_id);
+      }
+      has_unmerged_copy = true;
     }
+  }
+  if (has_unmerged_copy && !tracker_.get_view(server_id).assessment.is_release_forced) {
+    orders.clear_released_disk_ids();
   }
   if (orders.has_salvage()) {
     orders.mutable_salvage()->set_step_id(step_id_);
     orders.mutable_salvage()->set_merge_epoch(merge_epoch_);
   }
-  if ((orders.has_salvage() ||
-       !state_.get_servers().at(server_id).unsalvaged_partition_ids().empty()) &&
-      !tracker_.get_view(server_id).assessment.is_release_forced) {
-    orders.clear_released_disk_ids();
+}
+
+void LossAcceptance::check_invariants() const {
+  for (const auto& [partition_id, salvage] : state_.get_salvages()) {
+    const PartitionRow& row = state_.get_map().rows[partition_id];
+    KOBALT_CHECK(row.state != RowState::kSalvaging || !row.is_moving());
+    KOBALT_CHECK(salvage.begin_epoch() <= state_.get_map().epoch);
   }
 }
 

@@ -1,22 +1,18 @@
 #pragma once
 
+#include "monitor/servers/salvage_plan.h"
 #include "monitor/servers/server_tracker.h"
 #include "monitor/state/change_draft.h"
 
 namespace kobalt {
 
-/// Returns whether an accepted loss has yet to merge the copy.
-bool awaits_salvage(const ClusterState& state, ReplicaKey copy);
-
-/// Makes partitions without a quorum serve again, on an operator's request. Each row becomes the
-/// servers that still hold a copy of any kind, and a rebuild then restores three replicas.
+/// Makes partitions without a quorum serve again, on an operator's request (rule R13).
 ///
-/// Copies that do not vote (on failed disks, or retained) are *salvaged* in two steps: their
-/// holders make them readable while none votes, and once the rows have changed they all merge from
-/// each other. If there are more than three, the result is merged with the next one, and so on. The
-/// state records the copies that remain to be merged, and none of them is deleted. If a server or
-/// the leader stops, a repetition of the request continues with those. That is not automatic,
-/// because it changes blocks that guests may have read since.
+/// The request fixes the copies to merge, and abandons the others. The row then serves no client
+/// until all are merged, in rounds of up to three. A round has two steps: the holders make their
+/// copies readable, and then merge from each other. A SalvageRecord lists the later rounds, so a
+/// new leader continues. A round waits for a server that is down, until a further request gives it
+/// up.
 class LossAcceptance {
  public:
   /// The references outlive this object. `first_step_id` is random.
@@ -27,60 +23,44 @@ class LossAcceptance {
   Result<proto::AcceptLossReply> accept_loss(ChangeDraft& draft, std::uint64_t outage_token,
                                              const proto::AcceptLossRequest& request);
 
-  /// Records the copies whose moves a recovery has lost as retained, and as yet to be merged.
-  /// Returns whether there was one, in which case no row of the draft may be edited.
-  bool record_orphaned_copies(ChangeDraft& draft) const;
-
-  /// Ends the running step of a salvage if all of its servers have carried it out. Returns whether
-  /// that edited rows.
-  bool advance_salvage(ChangeDraft& draft);
+  /// Ends the running step if all of its servers have carried it out. No row serves again unless
+  /// `are_holders_fenced`. Returns whether that edited rows.
+  bool advance_salvage(ChangeDraft& draft, bool are_holders_fenced);
   /// Adds the running step, and withdraws the release of disks that it may need.
   void amend_orders(ServerId server_id, proto::DiskOrders& orders) const;
-  [[nodiscard]] bool is_salvaging() const { return !salvaged_rows_.empty(); }
+  [[nodiscard]] bool is_salvaging() const { return !state_.get_salvages().empty(); }
 
  private:
-  struct Holders {
-    /// The most recent copies first.
-    std::vector<ServerId> servers;
-    std::size_t voter_count = 0;
-    bool has_complete_voter = false;
-    /// A failed disk, or a server that has left, has a copy.
-    bool has_old_copy = false;
-  };
-
-  struct SalvagedRow {
-    /// Replaces `servers` with up to two of `kept`, and the first of `waiting`.
-    void start_round(const ServerSet& kept);
-
-    ServerSet servers;
-    std::vector<ServerId> waiting;
-    /// The replicas at the start of the round.
-    ServerSet initial_replicas;
-  };
-
-  /// Returns the sorted copies that servers report, but that are neither in a row nor retained.
-  [[nodiscard]] std::vector<ReplicaKey> list_orphaned_copies() const;
   /// Whether a majority of the replicas is known to be down or without a valid copy.
   [[nodiscard]] bool has_lost_majority(PartitionId partition_id) const;
   [[nodiscard]] Result<std::vector<PartitionId>> select_partitions(
       const proto::AcceptLossRequest& request) const;
-  [[nodiscard]] Holders find_holders(PartitionId partition_id,
-                                     const std::vector<ServerId>& retaining_servers) const;
+  /// Whether every server of the partition's present round is up and can read its copy.
+  [[nodiscard]] bool can_run_round(PartitionId partition_id) const;
   /// Returns the servers whose absent disk may hold a stalled partition outside `accepted_ids`.
   [[nodiscard]] absl::btree_set<ServerId> find_servers_with_needed_disk(
       const std::vector<PartitionId>& accepted_ids,
       const std::vector<std::vector<ServerId>>& retaining_servers) const;
   [[nodiscard]] Result<ServerId> select_substitute(PartitionId partition_id) const;
   [[nodiscard]] ServerSet select_writable(const ServerSet& servers, PartitionId partition_id) const;
-  void put_row(ChangeDraft& draft, PartitionId partition_id, ServerSet& servers);
-  /// Ends the salvage if one of its servers is down.
-  [[nodiscard]] bool is_step_complete();
+  void begin_salvage(ChangeDraft& draft, PartitionId partition_id, const SalvagePlan& plan);
+  /// Puts the row of a round with `servers` and as many of the waiting ones as fit.
+  void put_round(ChangeDraft& draft, proto::SalvageRecord salvage, ServerSet servers);
+  void add_substitute(ChangeDraft& draft, proto::SalvageRecord salvage);
+  /// Returns to the first step if the rounds that can run, or one of their servers, have changed.
+  void follow_rounds();
+  [[nodiscard]] bool is_step_complete() const;
   void begin_merges(ChangeDraft& draft);
-  void finish_round(ChangeDraft& draft);
+  void finish_round(ChangeDraft& draft, proto::SalvageRecord salvage);
+  void check_invariants() const;
 
   const ClusterState& state_;
   ServerTracker& tracker_;
-  absl::btree_map<PartitionId, SalvagedRow> salvaged_rows_;
+  /// The rounds of the running step, and the incarnations of their servers.
+  absl::btree_map<PartitionId, ServerSet> rounds_;
+  absl::btree_map<ServerId, Incarnation> incarnations_;
+  /// The partitions whose copies are all read-only, and that no other server can take.
+  absl::btree_set<PartitionId> unstorable_ids_;
   /// The result of find_servers_with_needed_disk for the last confirmed request.
   absl::btree_set<ServerId> servers_with_needed_disk_;
   std::uint64_t step_id_;

@@ -45,6 +45,7 @@ class PlanCache {
     absl::btree_map<ServerId, std::tuple<Incarnation, std::uint64_t, bool>> vacating_servers;
     /// The used space in tenths of the capacity, on which the replica limits depend.
     std::uint64_t fill_level = 0;
+    std::size_t abandoned_copy_count = 0;
     std::uint64_t version = 0;
 
     friend bool operator==(const Inputs&, const Inputs&) = default;

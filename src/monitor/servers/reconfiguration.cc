@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/mutation.h"
-#include "monitor/servers/loss_acceptance.h"
+#include "monitor/servers/orphaned_copies.h"
 
 namespace kobalt {
 namespace {
@@ -35,7 +35,7 @@ void Reconfiguration::assign_empty_rows() {
   const bool is_cluster_empty = state_.get_last_volume_id() == 0;
   for (PartitionId partition_id = 0; partition_id < map_.rows.size(); ++partition_id) {
     const ServerSet& replicas = map_.rows[partition_id].replicas;
-    if ((is_cluster_empty || replicas.empty()) &&
+    if ((is_cluster_empty || replicas.empty()) && !state_.get_salvages().contains(partition_id) &&
         have_different_servers(replicas, assignment_[partition_id])) {
       draft_.put_row(partition_id, {.replicas = assignment_[partition_id]});
     }
@@ -52,6 +52,9 @@ void Reconfiguration::advance_moves(bool includes_rebalances) {
   for (PartitionId partition_id = 0; partition_id < map_.rows.size() && !is_truncated();
        ++partition_id) {
     const PartitionRow& row = map_.rows[partition_id];
+    if (!row.is_serving()) {
+      continue;
+    }
     if (row.is_moving()) {
       moves.push_back(partition_id);
     } else if (must_refill_in_place(partition_id)) {
@@ -324,7 +327,8 @@ void Reconfiguration::add_second_replicas(const std::vector<PartitionId>& partit
                               state_.get_partition_count(holder_id);
     std::pair<double, ServerId> largest_room;
     for (const auto& [server_id, room_bytes] : room_bytes_by_server) {
-      if (map_.servers.at(server_id).host != map_.servers.at(holder_id).host) {
+      if (map_.servers.at(server_id).host != map_.servers.at(holder_id).host &&
+          !state_.is_abandoned({server_id, partition_id})) {
         const double incoming_bytes = (incoming_move_counts_[server_id] + 1) * copy_bytes;
         largest_room = std::max(largest_room, {room_bytes - incoming_bytes, server_id});
       }
@@ -357,7 +361,8 @@ std::vector<ReplicaKey> Reconfiguration::select_deletable_copies() const {
                return tracker_.get_copy_state(server_id, key.partition_id) > CopyState::kFailed;
              });
     };
-    if (tracker_.is_up(copy.server_id) && !awaits_salvage(state_, copy) &&
+    if (tracker_.is_up(copy.server_id) && !state_.is_abandoned(copy) &&
+        !is_orphaned(state_, copy) && map_.rows[copy.partition_id].is_serving() &&
         (tracker_.is_fully_replicated(copy.partition_id) || may_delete_early())) {
       copies.push_back(copy);
     }

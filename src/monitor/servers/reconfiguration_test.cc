@@ -50,9 +50,10 @@ class ReconfigurationTest : public MonitorFixture {
     });
   }
 
-  Result<proto::AcceptLossReply> commit_loss() {
+  Result<proto::AcceptLossReply> commit_loss(const ServerSet& given_up_ids = {1, 2, 3}) {
     proto::AcceptLossRequest request;
     request.add_partition_ids(0);
+    request.mutable_given_up_server_ids()->Add(given_up_ids.begin(), given_up_ids.end());
     return commit_edit([&](ChangeDraft& draft) {
       return LossAcceptance(state, tracker, 1).accept_loss(draft, request.outage_token(), request);
     });
@@ -208,18 +209,18 @@ TEST_F(ReconfigurationTest, StalledPartitionChangesOnlyWhenLossIsAccepted) {
   EXPECT_EQ(get_status().stalled_partitions(0).reason(),
             "server 1 is complete, server 2 lost its copy with a disk, server 3 is down");
 
+  EXPECT_EQ(get_error_code(commit_loss({2})), ErrorCode::kFailedPrecondition);
   EXPECT_EQ(commit_loss()->emptied_partition_count(), 0);
-  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1}}));
-  run_epoch({1, 4, 5});
-  report_synchronized({1, 4});
-  run_epoch({1, 4, 5});
-  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 4, 5}}));
+  EXPECT_THAT(run_epoch({1, 4, 5}), IsEmpty());
+  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2}, .state = RowState::kSalvaging}));
+  EXPECT_THAT(load_state(log_content)->get_abandoned_copies(), ElementsAre(ReplicaKey{3, 0}));
+  EXPECT_TRUE(load_state(log_content)->get_salvages().at(0).needs_fence());
 }
 
 TEST_F(ReconfigurationTest, AcceptedLossOfAllCopiesRestartsOnLiveServer) {
   advance_time(5s, {1, 2, 3});
   EXPECT_EQ(commit_loss()->emptied_partition_count(), 1);
-  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {4}}));
+  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {4}, .state = RowState::kSalvaging}));
 }
 
 TEST_F(ReconfigurationTest, LossIsNotAcceptedWhileAServerRegisters) {

@@ -29,7 +29,7 @@ PartitionSurvey survey_partitions(const ClusterMap& map, const ServerTracker& tr
              !is_verification_blocked(tracker, row, server_id, partition_id) &&
              !tracker.get_view(server_id).partitions_with_dropped_writes.contains(partition_id);
     };
-    if ((!is_replicated || row.is_moving()) && !row.has_quorum(can_serve)) {
+    if (!row.is_serving() || ((!is_replicated || row.is_moving()) && !row.has_quorum(can_serve))) {
       counts.set_stalled(counts.stalled() + 1);
       if (survey.stalled_partitions.size() < kMaxListedStalledPartitions) {
         survey.stalled_partitions.push_back(partition_id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/host_port.h"
+#include "monitor/servers/abandoned_copies.h"
 #include "monitor/status/findings.h"
 #include "monitor/status/status_report.h"
 
@@ -156,6 +157,7 @@ proto::ClusterStatus StatusService::build_status(std::uint64_t check_round) {
         "maintenance", fmt::format("server {}", server_id),
         fmt::format("is not rebuilt until `kobalt server maintenance off {}`", server_id)));
   }
+  add_findings(list_loss_findings(sources_.state, sources_.tracker), Severity::kDegraded, status);
   add_findings(maintenance_findings, Severity::kNotice, status);
   holders_.add_to_status(status);
   add_findings(links_.get_diagnosis().findings, Severity::kDegraded, status);

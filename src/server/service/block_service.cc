@@ -63,8 +63,14 @@ void BlockService::store_blocks(Message message, Responder responder) {
     responder.send_error(partition_id.error());
     return;
   }
-  if (!context_.partitions.has_copy(*partition_id)) {
+  if (!context_.partitions.has_copy(*partition_id) ||
+      !context_.get_row(*partition_id).is_serving()) {
     responder.send_error(make_recovering_error());
+    return;
+  }
+  if (const PartitionRow& row = context_.get_row(*partition_id);
+      row.replicas.size() == 1 && !row.is_moving() && !is_mutated("single_member_acknowledges")) {
+    responder.send_error({ErrorCode::kRecovering, "the partition awaits a second member"});
     return;
   }
   const std::optional<LayerId> layer_id = context_.view.get_layer_map(request->header.key.volume_id)

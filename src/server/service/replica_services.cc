@@ -1,6 +1,7 @@
 #include "server/service/replica_services.h"
 
 #include "protocol/messages/scrub_methods.h"
+#include "server/service/abandoned_copy_service.h"
 #include "server/service/space_service.h"
 
 namespace kobalt {
@@ -36,6 +37,7 @@ ReplicaServices::ReplicaServices(const ReplicaContext& context, const RpcContext
       listing_service_(context, rpc_server),
       repair_service_(context, content_checker_, damage_repairer_, rpc_server) {
   register_scrub_methods(rpc_server);
+  register_abandoned_copy_methods(context, rpc_server);
   register_space_methods(context, rpc_server);
 }
 
