@@ -1,11 +1,13 @@
 #include "admin/delta_import.h"
 
 #include <memory>
-#include <tuple>
 
+#include "admin/cluster_version.h"
 #include "admin/content_ids.h"
+#include "admin/import_transaction.h"
 #include "admin/snapshots.h"
 #include "protocol/access_policy.h"
+#include "protocol/messages/import_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "transfer/delta_file_v1.h"
 #include "transfer/delta_file_v2.h"
@@ -52,22 +54,31 @@ struct AttachedImport {
   const DeltaHeader& header;
   const VolumeReference& reference;
   Volume& volume;
+  bool& is_committed;
   ContentIdRecorder recorder{access.get_session()};
 
   Result<void> run_steps() const {
-    return check_method_access(kCreateSnapshot.id,
+    return check_method_access(kBeginImport.id,
                                access.get_session().get_runtime().get_credential().role)
+        .and_then([&] {
+          return check_enabled(access.get_session(), Feature::kAtomicImport, "an import");
+        })
         .and_then([&] { return list_snapshots(access.get_session(), reference); })
         .and_then([&](const proto::SnapshotList& snapshots) {
-          return check_catalog(snapshots).and_then([&] { return check_base(snapshots); });
-        })
-        .and_then([&] {
-          return delta.apply_changes(transfer, volume)
-              .and_then([&] { return take_snapshot(); })
-              .map_error([](Error error) {
-                error.message += "; the import is incomplete, repeat it";
-                return error;
-              });
+          return check_catalog(snapshots)
+              .and_then([&] { return check_base(snapshots); })
+              .and_then([&] { return write_changes(); })
+              .and_then([&] { return commit_changes(snapshots); });
+        });
+  }
+
+  Result<void> write_changes() const {
+    return begin_import(access, reference, volume)
+        .and_then([&] { return delta.apply_changes(transfer, volume); })
+        .map_error([&](Error error) {
+          error.message +=
+              fmt::format("; nothing was imported into volume '{}', repeat it", reference.name);
+          return error;
         });
   }
 
@@ -111,29 +122,29 @@ struct AttachedImport {
     return make_error(
         ErrorCode::kFailedPrecondition,
         "{} holds the changes since snapshot '{}', but volume '{}' differs from that base{}. "
-        "Nothing was written; import the earlier files first, or roll the volume back to the base",
+        "Nothing was written; import the earlier files first{}",
         input_name, header.base_snapshot, reference.name,
-        is_in_order ? "" : fmt::format(", and its latest snapshot is '{}'", latest_name));
+        is_in_order ? "" : fmt::format(", and its latest snapshot is '{}'", latest_name),
+        find_snapshot(snapshots, header.base_snapshot) == nullptr
+            ? ", into a new volume if this one has other changes"
+            : ", or roll the volume back to the base");
   }
 
-  Result<void> take_snapshot() const {
-    Session& session = access.get_session();
-    const Result<VolumeReference> snapshot =
-        create_snapshot(access, reference.select_snapshot(header.snapshot));
-    const Result<proto::VolumeInfo> info =
-        snapshot.and_then([&](const auto& /*created*/) { return session.fetch_volume(reference); });
-    if (!info) {
-      return forward_error(info);
-    }
-    if (info->generation() != volume.get_generation()) {
-      // The snapshot may hold writes of the other client.
-      std::ignore = delete_snapshot(session, *snapshot);
-      return make_error(ErrorCode::kFenced, "another client has taken volume '{}'", reference.name);
-    }
-    if (const std::optional<ContentId> id = delta.get_result_id()) {
-      recorder.cache_id(*snapshot, *id);
-    }
-    return {};
+  Result<void> commit_changes(const proto::SnapshotList& snapshots) const {
+    // A later file may have the same base, of which a raw import has taken no snapshot.
+    const bool keeps_base = snapshots.snapshots().empty() && delta.has_matched_exact_base() &&
+                            header.base_snapshot != header.snapshot;
+    return commit_import(access.get_session(), reference, volume, header.snapshot,
+                         keeps_base ? header.base_snapshot : "")
+        .and_then([&](const proto::VolumeInfo& info) {
+          is_committed = true;
+          return wait_for_snapshots(access, reference).map([&] {
+            if (const std::optional<ContentId> id = delta.get_result_id()) {
+              recorder.cache_id(reference.select_snapshot(header.snapshot, info.snapshot_id()),
+                                *id);
+            }
+          });
+        });
   }
 };
 
@@ -163,10 +174,13 @@ Result<void> import_delta(VolumeAccess& access, Transfer& transfer, const DeltaI
         return error.code == ErrorCode::kCorrupted ? suggest_raw_import(error) : error;
       })
       .and_then([&](const DeltaHeader& header) {
-        return access.use_volume(*reference, [&](Volume& volume) {
-          return AttachedImport{access, transfer, input.name, *delta, header, *reference, volume}
+        bool is_committed = false;
+        const Result<void> result = access.use_volume(*reference, [&](Volume& volume) {
+          return AttachedImport{access, transfer,   input.name, *delta,
+                                header, *reference, volume,     is_committed}
               .run_steps();
         });
+        return is_committed ? access.get_session().warn_after_commit("The import", result) : result;
       });
 }
 

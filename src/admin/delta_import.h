@@ -16,7 +16,7 @@ struct DeltaInput {
 
 /// Applies a delta file to a detached volume, and takes the snapshot that the file names. Verifies
 /// the whole file and then the volume's content before it writes. The verification, the writes and
-/// the snapshot happen under one attachment. An interrupted import can be repeated.
+/// the snapshot happen under one attachment. A failure leaves the content unchanged.
 Result<void> import_delta(VolumeAccess& access, Transfer& transfer, const DeltaInput& input,
                           const std::string& volume_name, bool allows_unverified_base);
 

@@ -68,6 +68,15 @@ Session::Session(FrontEnd& front_end, ClusterConfig config, std::unique_ptr<Clus
       monitors_(get_rpc_context(), config_.monitor_addresses),
       user_name_(get_login_name() + "@" + get_host_name()) {}
 
+Result<void> Session::warn_after_commit(std::string_view subject,
+                                        const Result<void>& later_steps) const {
+  if (!later_steps) {
+    front_end_.show_warning(fmt::format("{} has taken effect, but a later step failed: {}", subject,
+                                        later_steps.error().message));
+  }
+  return {};
+}
+
 Result<ClusterMap> Session::fetch_map() {
   MapHistory history;
   return call_monitor(kGetMonitorMap, {})

@@ -139,6 +139,10 @@ class Session {
     return call_method(channel, method, request, timeout);
   }
 
+  /// Succeeds, because `subject` has taken effect, and shows a failure of the steps after that as a
+  /// warning.
+  Result<void> warn_after_commit(std::string_view subject, const Result<void>& later_steps) const;
+
   Result<ClusterMap> fetch_map();
   Result<proto::VolumeInfo> fetch_volume(const std::string& name);
   Result<proto::VolumeInfo> fetch_volume(const VolumeReference& reference);

@@ -15,10 +15,15 @@ std::string get_volume_name(const std::string& name) { return name.substr(0, nam
 
 Result<void> wait_until_closed(Session& session, const VolumeReference& member) {
   return poll_condition(session.get_front_end(), "the holders", kGroupTimeout, [&](Duration) {
-    return session.fetch_volume(member).map([](const proto::VolumeInfo& volume) {
-      return volume.group_attempt_id() == 0 ? PendingWork()
-                                            : PendingWork("they have not paused together yet");
-    });
+    const Result<proto::VolumeInfo> found = session.fetch_volume(member);
+    // A member of an open group cannot be trashed or deleted.
+    return get_error_code(found) == ErrorCode::kNotFound
+               ? Result<PendingWork>(PendingWork())
+               : found.map([](const proto::VolumeInfo& volume) {
+                   return volume.group_attempt_id() == 0
+                              ? PendingWork()
+                              : PendingWork("they have not paused together yet");
+                 });
   });
 }
 
@@ -41,23 +46,34 @@ Result<std::uint64_t> find_common_group(Session& session, const std::vector<std:
   return group_id;
 }
 
-/// Returns the error of a group that the leader has aborted, with the reason that it logged.
-Result<void> explain_abort(Session& session, const std::string& name) {
-  auto request = session.make_request<proto::ReadAuditLogRequest>(get_volume_name(name));
+/// Fails, with the reason that the leader has logged, if it has aborted the group of snapshot
+/// `name` of `volume`. The catalog cannot tell that from a later deletion.
+Result<void> check_not_aborted(Session& session, const std::string& name,
+                               const VolumeReference& volume) {
+  auto request = session.make_request<proto::ReadAuditLogRequest>(volume.name);
   request.set_action_prefix("snapshot.");
   std::string reason = "another command has deleted one";
-  return visit_audit_log(session, request,
-                         [&](const proto::AuditEntry& entry) {
-                           if (entry.target() == name && entry.action() == "snapshot.abort") {
-                             reason = entry.detail() + ", so none was created";
-                           }
-                           return entry.target() != name;
-                         })
-      .and_then([&]() -> Result<void> {
-        return make_error(ErrorCode::kFailedPrecondition,
-                          "the snapshots failed: {}; see `kobalt gateway list` and `kobalt status`",
-                          reason);
-      });
+  const auto visit_entry = [&](const proto::AuditEntry& entry) {
+    if (entry.target() != name) {
+      return true;
+    }
+    if (entry.action() == "snapshot.abort") {
+      reason = entry.detail() + ", so none was created";
+      return false;
+    }
+    if (entry.action() == "snapshot.create") {
+      reason.clear();
+    }
+    return !reason.empty();
+  };
+  return visit_audit_log(session, request, visit_entry).and_then([&]() -> Result<void> {
+    if (reason.empty()) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the snapshots failed: {}; see `kobalt gateway list` and `kobalt status`",
+                      reason);
+  });
 }
 
 }  // namespace
@@ -92,14 +108,15 @@ Result<void> create_snapshots(Session& session, const std::vector<std::string>& 
   const Result<std::uint64_t> group_id = wait_until_closed(session, volumes.front()).and_then([&] {
     return find_common_group(session, names, volumes);
   });
-  if (!group_id) {
+  if (!group_id && group_id.error().code != ErrorCode::kNotFound) {
     return forward_error(group_id);
-  }
-  if (*group_id == 0) {
-    return created.and_then([&] { return explain_abort(session, names.front()); });
   }
   VolumeAccess access(session);
   Result<void> result;
+  if (group_id.value_or(0) == 0) {
+    result = created.and_then(
+        [&] { return check_not_aborted(session, names.front(), volumes.front()); });
+  }
   for (const VolumeReference& volume : volumes) {
     result = result.and_then([&] { return wait_for_snapshots(access, volume); });
   }

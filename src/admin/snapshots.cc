@@ -49,9 +49,11 @@ Result<void> check_origin(const proto::VolumeInfo& volume, const VolumeReference
 }  // namespace
 
 Result<void> wait_for_snapshots(VolumeAccess& access, const VolumeReference& volume) {
-  return access.wait_for_holder(volume, "complete the snapshot",
-                                &proto::VolumeInfo::has_pending_snapshot,
-                                VolumeAccess::Takeover::kWheneverDetached);
+  const Result<void> result = access.wait_for_holder(volume, "complete the snapshot",
+                                                     &proto::VolumeInfo::has_pending_snapshot,
+                                                     VolumeAccess::Takeover::kWheneverDetached);
+  // A later command has trashed or deleted the volume, which does not undo the creation.
+  return get_error_code(result) == ErrorCode::kNotFound ? Result<void>() : result;
 }
 
 Result<void> create_snapshot(Session& session, const std::string& snapshot_name) {

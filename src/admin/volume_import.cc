@@ -2,8 +2,10 @@
 
 #include <variant>
 
+#include "admin/cluster_version.h"
 #include "admin/delta_import.h"
-#include "admin/volumes.h"
+#include "admin/import_transaction.h"
+#include "protocol/access_policy.h"
 #include "protocol/messages/monitor_methods.h"
 #include "transfer/delta_file.h"
 #include "transfer/image_format.h"
@@ -35,7 +37,9 @@ class Importer {
                          [&] { return Result<InputFile>(std::move(file)); });
     }
     const auto copy_file = [&](Volume& volume, const proto::VolumeInfo& /*info*/) {
-      return import_raw_file(transfer_, file, volume);
+      return import_raw_file(transfer_, file, volume).map([&] {
+        warn_about_padding(file.get_name(), size_bytes);
+      });
     };
     return check_format(file.get_name(), head->get_span(), tail->get_span())
         .and_then([&] { return check_size(file.get_name(), size_bytes); })
@@ -57,9 +61,11 @@ class Importer {
       };
       return import_raw_stream(transfer_, stream, volume, grow_volume)
           .and_then([&](const StreamSummary& summary) {
-            return check_size(name, summary.size_bytes).and_then([&] {
-              return check_format(name, head->get_span(), to_byte_span(summary.tail));
-            });
+            return check_size(name, summary.size_bytes)
+                .and_then([&] {
+                  return check_format(name, head->get_span(), to_byte_span(summary.tail));
+                })
+                .map([&] { warn_about_padding(name, summary.size_bytes); });
           });
     };
     return check_format(name, head->get_span(), {}).and_then([&] {
@@ -96,23 +102,49 @@ class Importer {
     return {};
   }
 
+  void warn_about_padding(const std::string& input_name, std::uint64_t size_bytes) const {
+    if (const std::uint64_t excess_bytes = size_bytes % kBlockBytes; excess_bytes != 0) {
+      session_.get_front_end().show_warning(fmt::format(
+          "{} has {} bytes, so the volume is padded with {} zero bytes to a multiple of {}. If the "
+          "image has a GPT, move its backup to the new end with `sgdisk -e` in the guest.",
+          input_name, size_bytes, kBlockBytes - excess_bytes, kBlockBytes));
+    }
+  }
+
+  Result<VolumeReference> create_reserved_volume(std::uint64_t size_bytes) {
+    auto request = session_.make_request<proto::CreateVolumeRequest>(options_.name);
+    request.set_size_bytes(ByteRange{0, size_bytes}.align_to_blocks().size_bytes);
+    request.set_importer(access_.get_holder_name());
+    // A leader of an earlier version would ignore `importer`.
+    return check_method_access(kCreateVolume.id, session_.get_runtime().get_credential().role)
+        .and_then([&] { return check_enabled(session_, Feature::kAtomicImport, "an import"); })
+        .and_then([&] { return session_.call_monitor(kCreateVolume, request); })
+        .map(VolumeReference::from_volume);
+  }
+
   Result<void> fill_new_volume(std::uint64_t size_bytes, VolumeAccess::DescribedWork fill) {
-    return create_volume(session_, options_.name,
-                         ByteRange{0, size_bytes}.align_to_blocks().size_bytes)
-        .map(VolumeReference::from_volume)
-        .and_then([&](const VolumeReference& volume) {
-          return access_
-              .use_attachment(session_.make_request<proto::AttachVolumeRequest>(volume), fill)
-              .map_error([&](Error error) {
-                const Result<void> deleted =
-                    retry_on_conflict([&] { return delete_partial_volume(volume); });
-                if (!deleted && deleted.error().code != ErrorCode::kNotFound) {
-                  error.message +=
-                      fmt::format("; volume '{}' is incomplete, delete it", volume.name);
-                }
-                return error;
-              });
+    const Result<VolumeReference> reference = create_reserved_volume(size_bytes);
+    if (!reference) {
+      return forward_error(reference);
+    }
+    bool is_committed = false;
+    Result<void> result = access_.use_attachment(
+        session_.make_request<proto::AttachVolumeRequest>(*reference),
+        [&](Volume& volume, const proto::VolumeInfo& info) {
+          return fill(volume, info)
+              .and_then([&] { return commit_import(session_, *reference, volume); })
+              .map([&](const auto& /*committed*/) { is_committed = true; });
         });
+    if (is_committed) {
+      return session_.warn_after_commit("The import", result);
+    }
+    const Result<void> deleted =
+        retry_on_conflict([&] { return delete_partial_volume(*reference); });
+    if (!deleted && deleted.error().code != ErrorCode::kNotFound) {
+      result.error().message +=
+          fmt::format("; volume '{}' is incomplete, delete it", reference->name);
+    }
+    return result;
   }
 
   Result<void> delete_partial_volume(const VolumeReference& volume) {

@@ -9,6 +9,7 @@
 #include "monitor/audit/server_commands.h"
 #include "monitor/catalog/attachments.h"
 #include "monitor/catalog/catalog.h"
+#include "monitor/catalog/imports.h"
 #include "monitor/catalog/sharing.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_deletion.h"
@@ -20,6 +21,7 @@
 #include "protocol/messages/commit_methods.h"
 #include "protocol/messages/content_id_methods.h"
 #include "protocol/messages/disk_methods.h"
+#include "protocol/messages/import_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/probe_methods.h"
 
@@ -392,6 +394,8 @@ void add_snapshot_routes(RequestRouter& router) {
   route_record_update(router, kDeleteSnapshot, delete_snapshot);
   route_record_update(router, kRollBackVolume, roll_back_volume);
   route_record_update(router, kCloneSnapshot, clone_snapshot);
+  route_record_update(router, kBeginImport, begin_import);
+  route_record_update(router, kCommitImport, commit_import);
   route_record_update(router, kCacheContentId, cache_content_id);
   router.route_usage_query(kListSnapshots, [](Leader&, ChangeDraft& draft, const auto& request) {
     return list_snapshots(draft, request);

@@ -15,6 +15,7 @@
 #include "protocol/messages/disk_methods.h"
 #include "protocol/messages/forwarding_methods.h"
 #include "protocol/messages/gateway_methods.h"
+#include "protocol/messages/import_methods.h"
 #include "protocol/messages/limit_methods.h"
 #include "protocol/messages/machine_methods.h"
 #include "protocol/messages/monitor_methods.h"
@@ -159,6 +160,8 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kDeleteSnapshot.id, kAdmins},
     {kRollBackVolume.id, kAdmins},
     {kCloneSnapshot.id, kAdmins},
+    {kBeginImport.id, kAdmins},
+    {kCommitImport.id, kAdmins},
     {kCacheContentId.id, kAdmins},
     {kListSnapshots.id, kGateways},
     {kFlattenVolume.id, kAdmins},

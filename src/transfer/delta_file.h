@@ -43,6 +43,9 @@ class DeltaFile {
   virtual Result<bool> matches_base(const Transfer& transfer, Volume& volume,
                                     ContentIdSource get_volume_id) = 0;
 
+  /// Returns whether matches_base has proven that the volume holds none of the changes.
+  [[nodiscard]] virtual bool has_matched_exact_base() const { return false; }
+
   /// Returns nothing if the format does not identify content.
   [[nodiscard]] virtual std::optional<ContentId> get_result_id() const = 0;
 

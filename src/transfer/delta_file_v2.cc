@@ -27,8 +27,9 @@ std::uint64_t hash_record(ByteSpan record, std::uint64_t chain_hash) {
 }
 
 /// Returns whether each block of `present` is either the base's or the result's. An empty `result`
-/// stands for zeros.
-bool has_only_known_blocks(ByteSpan present, ByteSpan base_hashes, ByteSpan result) {
+/// stands for zeros. Clears `is_exact_base` if a block is not the base's.
+bool has_only_known_blocks(ByteSpan present, ByteSpan base_hashes, ByteSpan result,
+                           bool& is_exact_base) {
   ByteReader hashes(base_hashes);
   for (std::size_t start = 0; start < present.size(); start += kBlockBytes) {
     const ByteSpan block = present.subspan(start, kBlockBytes);
@@ -36,6 +37,7 @@ bool has_only_known_blocks(ByteSpan present, ByteSpan base_hashes, ByteSpan resu
     const bool is_result = result.empty()
                                ? is_zero_block(block)
                                : std::memcmp(block.data(), &result[start], kBlockBytes) == 0;
+    is_exact_base = is_exact_base && is_base;
     if (!is_base && !is_result) {
       return false;
     }
@@ -55,10 +57,11 @@ Result<DeltaHeader> DeltaFileV2::verify_file(const Transfer& transfer) {
 Result<bool> DeltaFileV2::matches_base(const Transfer& transfer, Volume& volume,
                                        ContentIdSource get_volume_id) {
   bool is_match = true;
+  is_exact_base_ = true;
   ContentId id_change;
   const auto compare_blocks = [&](const Change& change, const Buffer& present) {
     is_match = is_match && has_only_known_blocks(present.get_span(), change.base_hashes.get_span(),
-                                                 change.data.get_span());
+                                                 change.data.get_span(), is_exact_base_);
     id_change.replace_blocks(change.range.offset_bytes, present.get_span(), change.data.get_span());
     return Result<void>();
   };

@@ -21,6 +21,7 @@ class DeltaFileV2 final : public DeltaFile {
   Result<DeltaHeader> verify_file(const Transfer& transfer) override;
   Result<bool> matches_base(const Transfer& transfer, Volume& volume,
                             ContentIdSource get_volume_id) override;
+  [[nodiscard]] bool has_matched_exact_base() const override { return is_exact_base_; }
   [[nodiscard]] std::optional<ContentId> get_result_id() const override { return result_id_; }
 
  private:
@@ -47,6 +48,7 @@ class DeltaFileV2 final : public DeltaFile {
   DeltaHeader header_;
   Cursor first_change_;
   std::optional<ContentId> result_id_;
+  bool is_exact_base_ = false;
   /// Every pass must end with the hash of the first, also on a device that has no modification
   /// time.
   std::optional<std::uint64_t> end_hash_;

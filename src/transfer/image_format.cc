@@ -6,6 +6,8 @@
 #include <optional>
 #include <string_view>
 
+#include "transfer/text_descriptor.h"
+
 namespace kobalt {
 namespace {
 
@@ -21,15 +23,17 @@ struct Signature {
 
 /// Named as qemu-img names them.
 constexpr std::array kImageSignatures{
+    Signature{"qcow", 0, "QFI\xfb\0\0\0\x01"sv},
     Signature{"qcow2", 0, "QFI\xfb"sv},
     Signature{"qed", 0, "QED\0"sv},
     Signature{"vmdk", 0, "KDMV"sv},
     Signature{"vmdk", 0, "COWD"sv},
-    Signature{"vmdk", 0, "# Disk DescriptorFile"sv},
+    Signature{"vmdk", 0, "\xbe\xba\xfe\xca\0\0\0\0"sv},
     Signature{"vdi", 64, "\x7f\x10\xda\xbe"sv},
     Signature{"vhdx", 0, "vhdxfile"sv},
     Signature{"vpc", 0, "conectix"sv},
     Signature{"vpc", -512, "conectix"sv},
+    Signature{"vpc", -511, "conectix"sv},
     Signature{"dmg", -512, "koly"sv},
     Signature{"parallels", 0, "WithoutFreeSpace"sv},
     Signature{"parallels", 0, "WithouFreSpacExt"sv},
@@ -59,6 +63,15 @@ constexpr std::array kArchiveSignatures{
     Signature{"rar", 0, "Rar!\x1a\x07"sv},
     Signature{"tar or OVA", 257, "ustar"sv},
     Signature{"cpio", 0, "07070"sv},
+    Signature{"zip", 0, "PK\x07\x08"sv},
+    Signature{"zip", 0, "PK00PK"sv},
+    Signature{"ar", 0, "!<arch>\n"sv},
+    Signature{"cab", 0, "MSCF\0\0\0\0"sv},
+    Signature{"xar", 0, "xar!\0"sv},
+    Signature{"zpaq", 0, "7kSt\xa0\x31\x83\xd3"sv},
+    Signature{"zchunk", 0, "\0ZCK1"sv},
+    Signature{"rzip", 0, "RZIP\x02"sv},
+    Signature{"s2", 0, "\xff\x06\0\0S2sTwO"sv},
     Signature{"PGP", 0, "-----BEGIN PGP MESSAGE"sv},
 };
 
@@ -76,6 +89,13 @@ constexpr std::array kBackupSignatures{
     Signature{"dism", 0, "MSWIM\0\0\0"sv},
     Signature{"age", 0, "age-encryption.org/"sv},
     Signature{"openssl enc", 0, "Salted__"sv},
+    Signature{"ewfacquire", 0, "EVF2\r\n\x81\0"sv},
+    Signature{"wimcapture --pipable", 0, "WLPWM\0\0\0"sv},
+    Signature{"partimage", 0, "PaRtImAgE-VoLuMe"sv},
+    Signature{"fsarchiver", 0, "ArCh"sv},
+    Signature{"hdiutil -encryption", 0, "encrcdsa"sv},
+    Signature{"qemu migrate", 0, "QEVM\0\0\0"sv},
+    Signature{"age", 0, "-----BEGIN AGE ENCRYPTED"sv},
     Signature{"virsh save", 0, "LibvirtQemudSave"sv},
 };
 
@@ -112,6 +132,9 @@ Result<void> check_raw_image(const std::string& name, ByteSpan head, ByteSpan ta
   } else if (const auto program = find_format(kBackupSignatures)) {
     reason = fmt::format("the output of `{}`, not a raw image; restore a raw image from it first",
                          *program);
+  } else if (const auto descriptor = find_descriptor_format(to_string_view(head))) {
+    reason =
+        fmt::format("{}, not a raw image; import the disk image that it refers to", *descriptor);
   } else {
     return {};
   }

@@ -8,7 +8,7 @@
 namespace kobalt {
 
 /// Signatures lie within this many bytes of either end of a file.
-inline constexpr std::size_t kSignatureAreaBytes = 512;
+inline constexpr std::size_t kSignatureAreaBytes = 65536;
 
 /// Fails, naming the format and the way to convert it, if the file `name` is a known kind of disk
 /// image, archive or backup stream other than a raw image. `head` and `tail` are bytes at its

@@ -5,6 +5,7 @@
 
 #include "base/mutation.h"
 #include "monitor/catalog/export_sessions.h"
+#include "monitor/catalog/imports.h"
 #include "monitor/catalog/sharing.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_record.h"
@@ -16,6 +17,9 @@ namespace {
 Result<void> validate_attach(const ChangeDraft& draft, const proto::VolumeRecord& volume,
                              const proto::AttachVolumeRequest& request) {
   if (Result<void> validity = validate_holder(request.holder()); !validity) {
+    return validity;
+  }
+  if (Result<void> validity = check_import_hidden(volume, request.holder()); !validity) {
     return validity;
   }
   if (volume.generation() == std::numeric_limits<Generation>::max()) {
@@ -67,6 +71,7 @@ void advance_generation(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRec
   // The state that a recovery has lost may have had any holder.
   const bool is_takeover = !has_holder_ended || volume.min_next_generation() > volume.generation();
   const std::uint64_t earlier_revision = volume.is_clean() ? 0 : get_takeover_revision(volume);
+  abort_import(draft, volume);
   leases.fence_lease(volume, now);
   volume.set_has_fenced_lease(leases.get_lease_wait(volume, now) > Duration::zero());
   volume.set_generation(std::max(volume.generation() + 1, volume.min_next_generation()));
@@ -183,6 +188,7 @@ void detach_volume(ChangeDraft& draft, LeaseTable& leases,
   leases.release_lease(volume);
   volume.set_is_attached(false);
   volume.set_is_clean(request.is_clean());
+  abort_import(draft, volume);
   if (request.is_clean()) {
     mark_snapshots_ready(volume, get_top_layer(volume.layers()));
   }

@@ -113,6 +113,13 @@ Result<proto::VolumeInfo> add_volume(ChangeDraft& draft,
       validate_name(request.name())
           .and_then([&] { return validate_size(request.size_bytes()); })
           .and_then([&] {
+            return request.importer().empty()
+                       ? Result<void>()
+                       : validate_holder(request.importer()).and_then([&] {
+                           return check_enabled(draft, Feature::kAtomicImport, "an import");
+                         });
+          })
+          .and_then([&] {
             return request.has_known_sequence()
                        ? check_within_journal(draft, request.known_sequence())
                        : Result<void>();
@@ -139,6 +146,7 @@ Result<proto::VolumeInfo> add_volume(ChangeDraft& draft,
   volume.set_name(request.name());
   volume.set_size_bytes(request.size_bytes());
   volume.set_is_clean(true);
+  volume.set_importer(request.importer());
   if (const proto::VolumeLimits& limits = draft.get_default_limits(); limits.ByteSizeLong() > 0) {
     *volume.mutable_limits() = limits;
   }

@@ -280,7 +280,7 @@ Result<proto::VolumeInfo> flatten_volume(ChangeDraft& draft,
   return update_volume(draft, command, [](proto::VolumeRecord& volume) {
     volume.set_is_flattening(volume.uses_origins());
     volume.clear_flatten_failure();
-    return Result<void>();
+    return check_no_import(volume);
   });
 }
 
@@ -379,6 +379,9 @@ void record_holder_progress(ChangeDraft& draft, const proto::VolumeRecord& volum
 
 Result<void> add_snapshot(proto::VolumeRecord& volume, const std::string& name,
                           std::uint64_t created_unix_seconds) {
+  if (Result<void> validity = check_no_import(volume); !validity) {
+    return validity;
+  }
   if (find_snapshot(volume, name, 0)) {
     return make_error(ErrorCode::kAlreadyExists,
                       "snapshot '{}@{}' already exists; choose another name", volume.name(), name);
@@ -424,6 +427,9 @@ void update_layer_map(proto::VolumeRecord& volume, std::uint64_t revision) {
   for (const proto::SnapshotRecord& snapshot : volume.snapshots()) {
     views.push_back(decode_layer_set(snapshot.layers()));
   }
+  if (volume.has_import_base()) {
+    views.push_back(decode_layer_set(volume.import_base()));
+  }
   volume.set_revision(revision);
   *volume.mutable_layer_map() =
       encode_layer_map({volume.revision(), LayerMap::derive_rules(views)});
@@ -434,6 +440,10 @@ bool mark_snapshots_ready(proto::VolumeRecord& volume, LayerId settled_layer) {
     settled_layer = std::min(settled_layer, get_top_layer(volume.snapshots().rbegin()->layers()));
   }
   bool has_changed = false;
+  if (volume.is_import_base_pending() && get_top_layer(volume.import_base()) < settled_layer) {
+    volume.clear_is_import_base_pending();
+    has_changed = true;
+  }
   for (proto::SnapshotRecord& snapshot : *volume.mutable_snapshots()) {
     if (!snapshot.info().is_ready() && get_top_layer(snapshot.layers()) < settled_layer) {
       snapshot.mutable_info()->set_is_ready(true);

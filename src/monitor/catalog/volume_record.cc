@@ -7,6 +7,7 @@
 
 #include "base/layers.h"
 #include "base/mutation.h"
+#include "base/shell_word.h"
 #include "monitor/catalog/export_sessions.h"
 
 namespace kobalt {
@@ -92,6 +93,27 @@ Result<void> check_ungrouped(const proto::VolumeRecord& volume) {
   return {};
 }
 
+Result<void> check_no_import(const proto::VolumeRecord& volume) {
+  if (!volume.importer().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the import of volume '{0}' by {1} is incomplete; if that has stopped, run "
+                      "{2}`kobalt volume delete {0}`, and repeat the import",
+                      volume.name(), volume.importer(),
+                      volume.holder().empty()
+                          ? ""
+                          : fmt::format("`kobalt volume detach {} --force --gateway {}` and ",
+                                        volume.name(), quote_shell_word(volume.holder())));
+  }
+  if (volume.has_import_base()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "an import into volume '{0}' by {1} is incomplete; if that has stopped, "
+        "`kobalt volume detach {0} --force --gateway {2}` restores the earlier content",
+        volume.name(), volume.holder(), quote_shell_word(volume.holder()));
+  }
+  return {};
+}
+
 proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume) {
   proto::VolumeInfo info;
   info.set_volume_id(volume.volume_id());
@@ -115,8 +137,10 @@ proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume) {
   }
   info.set_is_flattening(volume.is_flattening());
   info.set_flatten_failure(volume.flatten_failure());
-  info.set_has_pending_snapshot(std::ranges::any_of(
-      volume.snapshots(), [](const auto& snapshot) { return !snapshot.info().is_ready(); }));
+  info.set_has_pending_snapshot(volume.is_import_base_pending() ||
+                                std::ranges::any_of(volume.snapshots(), [](const auto& snapshot) {
+                                  return !snapshot.info().is_ready();
+                                }));
   info.set_snapshot_count(volume.snapshots_size());
   if (volume.has_limits()) {
     *info.mutable_limits() = volume.limits();

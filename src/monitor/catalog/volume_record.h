@@ -38,6 +38,9 @@ Result<void> check_detached(const proto::VolumeRecord& volume);
 /// snapshot group.
 Result<void> check_ungrouped(const proto::VolumeRecord& volume);
 
+/// Fails while the volume's layers include those of an uncommitted import.
+Result<void> check_no_import(const proto::VolumeRecord& volume);
+
 proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume);
 
 /// The fields that every request to change a volume has.

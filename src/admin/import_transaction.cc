@@ -1,0 +1,35 @@
+#include "admin/import_transaction.h"
+
+#include <ctime>
+
+#include "admin/snapshots.h"
+#include "protocol/messages/import_methods.h"
+
+namespace kobalt {
+
+Result<void> begin_import(VolumeAccess& access, const VolumeReference& reference,
+                          const Volume& attached) {
+  auto request = access.get_session().make_request<proto::ImportRequest>(reference);
+  request.set_generation(attached.get_generation());
+  return access.get_session()
+      .call_monitor(kBeginImport, request)
+      .and_then([&](const auto& /*info*/) { return wait_for_snapshots(access, reference); });
+}
+
+Result<proto::VolumeInfo> commit_import(Session& session, const VolumeReference& reference,
+                                        const Volume& attached, const std::string& result_snapshot,
+                                        const std::string& base_snapshot) {
+  auto request = session.make_request<proto::ImportRequest>(reference);
+  request.set_generation(attached.get_generation());
+  request.set_result_snapshot(result_snapshot);
+  request.set_base_snapshot(base_snapshot);
+  request.set_created_unix_seconds(std::time(nullptr));
+  return session.call_monitor(kCommitImport, request).map_error([](Error error) {
+    if (is_transient_error(error)) {
+      error.message += "; the import has taken effect either completely or not at all";
+    }
+    return error;
+  });
+}
+
+}  // namespace kobalt

@@ -1,0 +1,82 @@
+"""An import takes effect completely or not at all."""
+
+import subprocess
+
+import pytest
+from dev_cluster import MIB, wait_until
+from transfer_support import (
+    check_contents,
+    import_contents,
+    release_volume,
+    start_transfer,
+    wait_until_attached,
+    write_volume,
+)
+
+DESCRIPTOR = '\r\n# Exported\r\nVERSION=1\r\nCreateType = "vmfs"\r\nRW 8 VMFS "a-flat.vmdk"\r\n'
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(servers=3, monitors=1)
+
+
+def export_delta(cluster, snapshot, contents):
+    path = cluster.directory / f"{snapshot}.delta"
+    cluster.run_kobalt("snapshot", "rollback", "vm@monday")
+    write_volume(cluster, "vm", 0, contents)
+    cluster.run_kobalt("snapshot", "create", f"vm@{snapshot}")
+    cluster.run_kobalt("volume", "export", f"vm@{snapshot}", path, "--since", "monday")
+    return path
+
+
+@pytest.mark.parametrize("signal_method", ["terminate", "kill"])
+def test_interrupted_delta_import_leaves_the_base(cluster, signal_method):
+    def count_used_bytes():
+        return cluster.query_json("volume", "info", "standby")["used_bytes"] or 0
+
+    monday, tuesday, wednesday = (bytes([value]) * 16 * MIB for value in (1, 2, 3))
+    import_contents(cluster, "vm", monday)
+    import_contents(cluster, "standby", monday)
+    cluster.run_kobalt("snapshot", "create", "vm@monday")
+    path = export_delta(cluster, "tuesday", tuesday)
+    cluster.run_kobalt("volume", "limit", "standby", "--bandwidth", "4M")
+    with start_transfer(cluster, "import", path, "standby") as process:
+        wait_until(lambda: count_used_bytes() > len(monday), "the import's first write")
+        cluster.run_kobalt("volume", "limit", "standby", "--bandwidth", "64K")
+        assert "is incomplete" in cluster.run_refused("snapshot", "create", "standby@mixture")
+        getattr(process, signal_method)()
+        assert process.wait() != 0
+    release_volume(cluster, "standby")
+    cluster.run_kobalt("volume", "limit", "standby", "--bandwidth", 0)
+    check_contents(cluster, "standby", monday)
+    assert cluster.query_json("snapshot", "list", "standby") == []
+
+    cluster.run_kobalt("volume", "import", path, "standby")
+    cluster.run_kobalt("snapshot", "rollback", "standby@monday")
+    check_contents(cluster, "standby", monday)
+    cluster.run_kobalt("volume", "import", export_delta(cluster, "wednesday", wednesday), "standby")
+    check_contents(cluster, "standby@tuesday", tuesday)
+    check_contents(cluster, "standby", wednesday)
+
+
+def test_killed_raw_import_leaves_no_usable_volume(cluster):
+    with start_transfer(cluster, "import", "-", "disk", stdin=subprocess.PIPE) as process:
+        process.stdin.write(b"\1" * 8 * MIB)
+        process.stdin.flush()
+        wait_until_attached(cluster, "disk")
+    assert "is incomplete" in cluster.run_refused("volume", "attach", "disk", "--force")
+    holder = cluster.query_json("volume", "info", "disk")["holder"]
+    cluster.run_kobalt("volume", "detach", "disk", "--force", "--gateway", holder)
+    for command in ("volume attach disk", "snapshot create disk@part", "volume export disk -"):
+        assert "is incomplete" in cluster.run_refused(*command.split())
+    cluster.run_kobalt("volume", "delete", "disk")
+
+
+def test_descriptors_are_refused_and_padding_is_reported(cluster):
+    path = cluster.directory / "image"
+    for encoding in ("utf-8", "utf-8-sig", "utf-16", "utf-16-be"):
+        path.write_bytes(("# comment\n" * 100 + DESCRIPTOR).encode(encoding))
+        assert "vmdk" in cluster.run_refused("volume", "import", path, "disk")
+    path.write_bytes(bytes(512) + DESCRIPTOR.encode())
+    assert "padded" in cluster.run_kobalt("volume", "import", path, "disk").stderr
