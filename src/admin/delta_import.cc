@@ -1,8 +1,8 @@
 #include "admin/delta_import.h"
 
 #include <memory>
+#include <tuple>
 
-#include "admin/cluster_version.h"
 #include "admin/content_ids.h"
 #include "admin/import_transaction.h"
 #include "admin/snapshots.h"
@@ -58,18 +58,47 @@ struct AttachedImport {
   ContentIdRecorder recorder{access.get_session()};
 
   Result<void> run_steps() const {
-    return check_method_access(kBeginImport.id,
-                               access.get_session().get_runtime().get_credential().role)
-        .and_then([&] {
-          return check_enabled(access.get_session(), Feature::kAtomicImport, "an import");
-        })
-        .and_then([&] { return list_snapshots(access.get_session(), reference); })
+    Session& session = access.get_session();
+    return check_method_access(kBeginImport.id, session.get_runtime().get_credential().role)
+        .and_then([&] { return list_snapshots(session, reference); })
         .and_then([&](const proto::SnapshotList& snapshots) {
           return check_catalog(snapshots)
               .and_then([&] { return check_base(snapshots); })
-              .and_then([&] { return write_changes(); })
-              .and_then([&] { return commit_changes(snapshots); });
+              .and_then([&] { return can_import_atomically(session); })
+              .and_then([&](bool is_atomic) {
+                return is_atomic ? write_changes().and_then([&] { return commit_changes(snapshots); }) : import_in_place();
+              });
         });
+  }
+
+  /// For a cluster without Feature::kAtomicImport.
+  Result<void> import_in_place() const {
+    return delta.apply_changes(transfer, volume)
+        .and_then([&] { return take_snapshot(); })
+        .map_error([](Error error) {
+          error.message += "; the import is incomplete, repeat it";
+          return error;
+        });
+  }
+
+  Result<void> take_snapshot() const {
+    Session& session = access.get_session();
+    const Result<VolumeReference> snapshot =
+        create_snapshot(access, reference.select_snapshot(header.snapshot));
+    const Result<proto::VolumeInfo> info =
+        snapshot.and_then([&](const auto& /*created*/) { return session.fetch_volume(reference); });
+    if (!info) {
+      return forward_error(info);
+    }
+    if (info->generation() != volume.get_generation()) {
+      // The snapshot may hold writes of the other client.
+      std::ignore = delete_snapshot(session, *snapshot);
+      return make_error(ErrorCode::kFenced, "another client has taken volume '{}'", reference.name);
+    }
+    if (const std::optional<ContentId> id = delta.get_result_id()) {
+      recorder.cache_id(*snapshot, *id);
+    }
+    return {};
   }
 
   Result<void> write_changes() const {

@@ -8,6 +8,9 @@ namespace kobalt {
 
 // The holder's side of monitor/catalog/imports.h. `attached` is its attachment of `reference`.
 
+/// Returns whether the cluster has the two functions below, and shows a warning otherwise.
+Result<bool> can_import_atomically(Session& session);
+
 /// The writes that follow are discarded unless commit_import succeeds.
 Result<void> begin_import(VolumeAccess& access, const VolumeReference& reference,
                           const Volume& attached);

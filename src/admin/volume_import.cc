@@ -2,7 +2,6 @@
 
 #include <variant>
 
-#include "admin/cluster_version.h"
 #include "admin/delta_import.h"
 #include "admin/import_transaction.h"
 #include "protocol/access_policy.h"
@@ -111,19 +110,21 @@ class Importer {
     }
   }
 
-  Result<VolumeReference> create_reserved_volume(std::uint64_t size_bytes) {
+  Result<VolumeReference> create_target_volume(std::uint64_t size_bytes) {
     auto request = session_.make_request<proto::CreateVolumeRequest>(options_.name);
     request.set_size_bytes(ByteRange{0, size_bytes}.align_to_blocks().size_bytes);
-    request.set_importer(access_.get_holder_name());
-    // A leader of an earlier version would ignore `importer`.
     return check_method_access(kCreateVolume.id, session_.get_runtime().get_credential().role)
-        .and_then([&] { return check_enabled(session_, Feature::kAtomicImport, "an import"); })
-        .and_then([&] { return session_.call_monitor(kCreateVolume, request); })
+        .and_then([&] { return can_import_atomically(session_); })
+        .and_then([&](bool is_atomic) {
+          is_atomic_ = is_atomic;
+          request.set_importer(is_atomic ? access_.get_holder_name() : "");
+          return session_.call_monitor(kCreateVolume, request);
+        })
         .map(VolumeReference::from_volume);
   }
 
   Result<void> fill_new_volume(std::uint64_t size_bytes, VolumeAccess::DescribedWork fill) {
-    const Result<VolumeReference> reference = create_reserved_volume(size_bytes);
+    const Result<VolumeReference> reference = create_target_volume(size_bytes);
     if (!reference) {
       return forward_error(reference);
     }
@@ -132,8 +133,8 @@ class Importer {
         session_.make_request<proto::AttachVolumeRequest>(*reference),
         [&](Volume& volume, const proto::VolumeInfo& info) {
           return fill(volume, info)
-              .and_then([&] { return commit_import(session_, *reference, volume); })
-              .map([&](const auto& /*committed*/) { is_committed = true; });
+              .and_then([&] { return is_atomic_ ? commit_import(session_, *reference, volume).map(kIgnoreReply) : Result<void>(); })
+              .map([&] { is_committed = true; });
         });
     if (is_committed) {
       return session_.warn_after_commit("The import", result);
@@ -170,6 +171,7 @@ class Importer {
   const ImportOptions& options_;
   VolumeAccess access_;
   Transfer transfer_;
+  bool is_atomic_ = false;
 };
 
 }  // namespace

@@ -184,7 +184,7 @@ def test_chain_of_deltas_reads_only_the_changes(cluster, backups):
     check_contents(cluster, "standby", backups.contents["wednesday"])
 
 
-def test_killed_import_is_resumed_only_by_the_same_delta(cluster, backups, tmp_path):
+def test_killed_import_leaves_the_base_of_any_delta(cluster, backups, tmp_path):
     backups.restore_days("standby", "monday", "tuesday", "wednesday")
     for day in ("other", "thursday"):
         cluster.run_kobalt("snapshot", "rollback", "source@wednesday")
@@ -204,7 +204,10 @@ def test_killed_import_is_resumed_only_by_the_same_delta(cluster, backups, tmp_p
         wait_until(lambda: get_written_bytes() >= initial_written_bytes + 3 * MIB, "it writes")
     release_volume(cluster, "standby")
     cluster.run_kobalt("volume", "limit", "standby", "--bandwidth=0")
-    backups.check_base_refused("standby", "other")
+    check_contents(cluster, "standby", backups.contents["wednesday"])
+    backups.restore_days("standby", "other")
+    check_contents(cluster, "standby", cluster.export_contents("source@other"))
+    cluster.run_kobalt("snapshot", "rollback", "standby@wednesday")
     backups.restore_days("standby", "thursday")
     check_contents(cluster, "standby@thursday", expected)
     assert "already has" in cluster.run_refused(

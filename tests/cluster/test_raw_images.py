@@ -14,7 +14,6 @@ from transfer_support import (
     check_contents,
     create_loop_device,
     import_contents,
-    release_volume,
     run_pipeline,
     start_transfer,
     wait_for_failure,
@@ -71,7 +70,8 @@ def test_failed_import_spares_a_later_volume_of_its_name(cluster, image):
     ):
         wait_until_attached(cluster, "disk")
         process.send_signal(signal.SIGSTOP)
-        release_volume(cluster, "disk")
+        holder = cluster.query_json("volume", "info", "disk")["holder"]
+        cluster.run_kobalt("volume", "detach", "disk", "--force", "--gateway", holder)
         cluster.run_kobalt("volume", "delete", "disk")
         contents = random.randbytes(MIB)
         import_contents(cluster, "disk", contents)
