@@ -8,7 +8,6 @@
 #include "protocol/messages/access_methods.h"
 #include "protocol/messages/export_address.h"
 #include "protocol/messages/monitor_methods.h"
-#include "protocol/messages/upgrade_methods.h"
 
 namespace kobalt {
 namespace {
@@ -28,7 +27,7 @@ Result<void> check_encoding(const AttachmentOptions& options) {
 }
 
 /// The gateway would find these errors only after it has attached the volume.
-Result<void> check_protocol(Session& session, const AttachmentOptions& options) {
+Result<void> check_protocol(const AttachmentOptions& options) {
   if (options.protocol != proto::PROTOCOL_VHOST_USER) {
     return {};
   }
@@ -38,12 +37,7 @@ Result<void> check_protocol(Session& session, const AttachmentOptions& options) 
   if (options.is_migrating) {
     return check_migration_protocol(*options.protocol);
   }
-  return session.call_monitor(kGetUpgradeStatus, {}).and_then([](const auto& status) {
-    return get_cluster_version(status) >= kMinPeerVersion
-               ? Result<void>()
-               : make_error(ErrorCode::kFailedPrecondition,
-                            "--protocol vhost-user needs `kobalt cluster finalize-upgrade` first");
-  });
+  return {};
 }
 
 proto::AttachMode select_mode(const AttachmentOptions& options) {
@@ -66,7 +60,7 @@ bool may_permit_attach(const Session& session) {
       .has_value();
 }
 
-/// A volume's grant ends with its attachment, but the monitors record none for a snapshot.
+/// Ends a snapshot's grant, which precedes its attachment record. A forced detach erases both.
 Result<void> end_snapshot_access(Session& session, const AttachmentOptions& options,
                                  std::uint64_t start_sequence = 0) {
   if (!is_snapshot_name(options.name)) {
@@ -74,6 +68,7 @@ Result<void> end_snapshot_access(Session& session, const AttachmentOptions& opti
   }
   proto::GatewayAccessRequest request = make_access_request(session, options);
   request.set_start_sequence(start_sequence);
+  request.set_is_forced(options.is_forced);
   const auto reply = session.call_monitor(kEndSnapshotAccess, request);
   // A gateway of the role client has no grant, so only a forced detach would have no effect.
   const std::optional<ErrorCode> code = get_error_code(reply);
@@ -97,21 +92,22 @@ Result<proto::ExportInfo> run_permitted_command(Session& session, const Attachme
     info = run_gateway_command(session, gateway_name, command);
     // After the other errors, the gateway may be serving the snapshot.
     if (get_error_code(info) == ErrorCode::kInvalidArgument) {
-      std::ignore = end_snapshot_access(session, options);
+      std::ignore =
+          end_snapshot_access(session, {.name = options.name, .gateway_name = gateway_name});
     }
   }
   return info;
 }
 
-Result<proto::ExportInfo> request_export(Session& session, const AttachmentOptions& options) {
+Result<proto::ExportInfo> request_export(Session& session, const AttachmentOptions& options,
+                                         std::uint64_t attach_token) {
   proto::GatewayCommand command;
   proto::AttachExportRequest& request = *command.mutable_attach();
   request.set_volume_name(options.name);
   request.set_tcp_address(options.tcp_address);
   request.set_mode(select_mode(options));
   request.set_may_exist(options.may_exist);
-  request.set_attach_token(options.attach_token != 0 ? options.attach_token
-                                                     : session.get_loop().generate_random() | 1U);
+  request.set_attach_token(attach_token);
   if (options.protocol) {
     request.set_protocol(*options.protocol);
   }
@@ -161,17 +157,15 @@ Result<void> remove_gateway(Session& session, const AttachmentOptions& options) 
 }  // namespace
 
 Result<proto::ExportInfo> attach_volume(Session& session, const AttachmentOptions& options) {
-  Result<proto::ExportInfo> info =
-      check_encoding(options)
-          .and_then([&] { return check_protocol(session, options); })
-          .and_then(
-              [&] { return retry_on_conflict([&] { return request_export(session, options); }); });
-  if (info && options.protocol == proto::PROTOCOL_VHOST_USER && !info->has_access_token()) {
-    return make_error(ErrorCode::kUnsupported,
-                      "gateway {} runs release 0.1.0 and has attached '{}' for NBD; detach the "
-                      "volume and upgrade the gateway",
-                      get_gateway_name(session, options), options.name);
-  }
+  const std::uint64_t attach_token =
+      options.attach_token != 0 ? options.attach_token : session.get_loop().generate_random() | 1U;
+  Result<proto::ExportInfo> info = check_encoding(options)
+                                       .and_then([&] { return check_protocol(options); })
+                                       .and_then([&] {
+                                         return retry_on_conflict([&] {
+                                           return request_export(session, options, attach_token);
+                                         });
+                                       });
   if (info && options.is_migrating && !is_snapshot_name(options.name)) {
     // From then on the holder reacts to a request for the volume at once.
     wait_for_settings(session, options.name);
@@ -183,6 +177,7 @@ Result<void> detach_volume(Session& session, const AttachmentOptions& options) {
   proto::GatewayCommand command;
   command.mutable_detach()->set_volume_name(options.name);
   command.mutable_detach()->set_start_sequence(options.start_sequence);
+  command.mutable_detach()->set_detach_token(session.get_loop().generate_random());
   const auto request_detach = [&] {
     return run_gateway_command(session, get_gateway_name(session, options), command)
         .map(kIgnoreReply);

@@ -13,6 +13,7 @@ Json convert_to_json(const proto::GatewayList& list) {
                         {"state", gateway.is_up() ? "up" : "down"},
                         {"version", gateway.version()},
                         {"volume_count", gateway.volume_count()},
+                        {"snapshot_count", gateway.snapshot_count()},
                         {"is_duplicated", gateway.is_duplicated()}});
   }
   return gateways;

@@ -108,13 +108,13 @@ Result<void> check_silent_gateways(const proto::MachineList& list, KeyVersion ne
       return machine.report().name() == "gateway " + gateway.name() &&
              machine.report().newest_key_version() >= newest_version;
     };
-    if (!gateway.is_up() && gateway.volume_count() > 0 &&
-        select_machines(list, has_new_key).empty()) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "retiring would lock out gateway {}, which is silent and holds {} volume(s); run `kobalt "
-          "credential distribute` when it is back, or pass --force",
-          gateway.name(), gateway.volume_count());
+    const std::uint32_t attached_count = gateway.volume_count() + gateway.snapshot_count();
+    if (!gateway.is_up() && attached_count > 0 && select_machines(list, has_new_key).empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "retiring would lock out gateway {}, which is silent and holds {} "
+                        "volume(s) or snapshot(s); run `kobalt "
+                        "credential distribute` when it is back, or pass --force",
+                        gateway.name(), attached_count);
     }
   }
   return {};

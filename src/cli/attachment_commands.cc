@@ -62,7 +62,7 @@ void add_attachment_commands(const CommandGroup& volume_group) {
           [options](const std::string& name) {
             options->protocol = name == "nbd" ? proto::PROTOCOL_NBD : proto::PROTOCOL_VHOST_USER;
           },
-          "Default: nbd, which --migrate needs")
+          "Default: nbd, which --migrate needs; after a forced detach, the previous protocol")
       ->check(CLI::IsMember({"nbd", "vhost-user"}));
   CLI::App& detach =
       add_command({"detach", "Stop exporting a volume", "kobalt volume detach vm-1"}, run_detach);

@@ -15,11 +15,12 @@ struct RevokeOptions {
 
 Result<void> run_list(Session& session, const GlobalOptions& global) {
   return session.call_monitor(kListGateways, {}).map([&](const proto::GatewayList& list) {
-    std::vector<TableRow> rows{{"NAME", "STATE", "VERSION", "VOLUMES"}};
+    std::vector<TableRow> rows{{"NAME", "STATE", "VERSION", "VOLUMES", "SNAPSHOTS"}};
     for (const proto::GatewayInfo& gateway : list.gateways()) {
       const std::string state = gateway.is_up() ? "up" : "down";
       rows.push_back({gateway.name(), state + (gateway.is_duplicated() ? ", duplicated" : ""),
-                      gateway.version(), std::to_string(gateway.volume_count())});
+                      gateway.version(), std::to_string(gateway.volume_count()),
+                      std::to_string(gateway.snapshot_count())});
     }
     global.is_json ? print_json(convert_to_json(list)) : print_table(rows);
   });

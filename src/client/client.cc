@@ -46,6 +46,7 @@ Client::Client(const RpcContext& context, ClientOptions options)
                                                std::move(options.origin_cache))),
       attacher_(
           std::make_unique<Attacher>(*context_, std::move(options.holder_name), options.lock_id)) {
+  context_->holder_name = attacher_->get_holder_name();
   if (options.group != nullptr) {
     context_->shard_host.emplace(*options.group, std::move(options.thread), context_->operations,
                                  context_->servers);
@@ -78,11 +79,15 @@ ClientStatistics Client::collect_statistics() const { return context_->meter.col
 
 void Client::attach_shareable_volume(const std::string& name, proto::AttachMode mode,
                                      std::optional<std::uint64_t> known_sequence,
-                                     VolumeCallback callback, VolumeId volume_id) {
+                                     VolumeCallback callback, VolumeId volume_id,
+                                     const proto::ExportSettings* export_settings) {
   MonitorChannel& monitors = attacher_->get_monitors();
   if (mode == proto::ATTACH_HANDOVER) {
     proto::SharingRequest request = attacher_->build_sharing_request(name);
     request.set_volume_id(volume_id);
+    if (export_settings != nullptr) {
+      *request.mutable_export_settings() = *export_settings;
+    }
     monitors.call_method(kJoinVolume, request, kSharingTimeout,
                          make_standby_completion(*attacher_, std::move(callback)));
   } else if (mode == proto::ATTACH_RESUME) {
@@ -95,6 +100,9 @@ void Client::attach_shareable_volume(const std::string& name, proto::AttachMode 
     proto::AttachVolumeRequest request = make_attach_request(name, mode);
     request.set_volume_id(volume_id);
     request.set_is_shareable(true);
+    if (export_settings != nullptr) {
+      *request.mutable_export_settings() = *export_settings;
+    }
     if (known_sequence) {
       request.set_known_sequence(*known_sequence);
     }

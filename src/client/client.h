@@ -63,10 +63,11 @@ class Client {
   /// this client the second one of a migration. With that mode and with ATTACH_RESUME the call
   /// completes at once, and operations wait for the attachment. With the other modes,
   /// `known_sequence` is the StateSequence of a command that began in another process. A nonzero
-  /// `volume_id` selects the volume, whatever its name.
+  /// `volume_id` selects the volume, whatever its name. The same commit records `export_settings`.
   void attach_shareable_volume(const std::string& name, proto::AttachMode mode,
                                std::optional<std::uint64_t> known_sequence,
-                               Callback<std::unique_ptr<Volume>> callback, VolumeId volume_id = 0);
+                               Callback<std::unique_ptr<Volume>> callback, VolumeId volume_id = 0,
+                               const proto::ExportSettings* export_settings = nullptr);
 
   /// Returns a SharedVolume whose operations wait for the attachment. `volume` names this client as
   /// the holder or the standby.

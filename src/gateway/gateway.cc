@@ -30,13 +30,43 @@ void detach_if_exported(const ExportKey& key, ExportTable& exports, ExportCallba
   });
 }
 
+/// Serves `target` as its record says. Fails with kNotFound, and ends the export, if a snapshot has
+/// none.
+void converge_export(const proto::VolumeInfo& target, ExportTable& exports,
+                     ExportCallback callback) {
+  const ExportKey key = get_export_key(target);
+  const std::optional<proto::ExportInfo> present = exports.describe_export(key);
+  if (present && (key.snapshot_layer ? present->state() != proto::EXPORT_SERVING
+                                     : !exports.has_provisional_export(key))) {
+    callback(proto::ExportInfo());
+    return;
+  }
+  exports.attach_export(
+      target, make_resume_request(target),
+      [&exports, key,
+       callback = std::move(callback)](const Result<proto::ExportInfo>& info) mutable {
+        const std::optional<ErrorCode> code = get_error_code(info);
+        if (!key.snapshot_layer ||
+            (code != ErrorCode::kFenced && code != ErrorCode::kUnsupported)) {
+          callback(info);
+          return;
+        }
+        detach_if_exported(
+            key, exports, [callback = std::move(callback)](const auto& detached) mutable {
+              callback(detached ? make_error(ErrorCode::kNotFound,
+                                             "the snapshot is not attached to this gateway")
+                                : forward_error(detached));
+            });
+      });
+}
+
 void resume_unless_exported(const proto::VolumeInfo& target, ExportTable& exports,
                             ExportCallback callback) {
   const ExportKey key = get_export_key(target);
-  if (exports.has_export(key) && !exports.has_provisional_export(key)) {
+  if (key.snapshot_layer && exports.has_export(key)) {
     callback(proto::ExportInfo());
   } else {
-    exports.attach_export(target, make_resume_request(target), std::move(callback));
+    converge_export(target, exports, std::move(callback));
   }
 }
 
@@ -46,7 +76,12 @@ void resume_and_attach(const proto::VolumeInfo& target, const proto::AttachExpor
   resume_unless_exported(target, exports,
                          [&exports, target, request, callback = std::move(callback)](
                              const Result<proto::ExportInfo>& resumed) mutable {
-                           if (resumed || resumed.error().code == ErrorCode::kNotFound) {
+                           const std::optional<ErrorCode> code = get_error_code(resumed);
+                           // Several gateways of one name may serve a snapshot.
+                           const bool is_foreign =
+                               code == ErrorCode::kInUse || code == ErrorCode::kFailedPrecondition;
+                           if (resumed || code == ErrorCode::kNotFound ||
+                               (is_foreign && is_snapshot_name(target.name()))) {
                              exports.attach_export(target, request, std::move(callback));
                            } else {
                              callback(resumed);
@@ -86,10 +121,10 @@ Gateway::Gateway(const RpcContext& context, GatewayOptions options, GatewayHost&
       dispatcher_(dispatcher),
       monitors_(context, options_.monitor_addresses),
       control_server_(std::make_unique<RpcServer>(context)),
-      restorer_(context.loop, monitors_, host, options_.identity.name(),
-                std::bind_front(&Gateway::restore_target, this), std::move(restoration_handler)),
+      reconciler_(context.loop, monitors_, host, dispatcher, options_.identity,
+                  std::bind_front(&Gateway::restore_target, this), std::move(restoration_handler)),
       leader_link_(context.loop, monitors_, options_, std::bind_front(&Gateway::run_command, this),
-                   [this] { request_access_tokens(); }),
+                   std::bind_front(&ExportReconciler::compare_digest, &reconciler_)),
       link_prober_(context, monitors_, options_.monitor_addresses,
                    [this](proto::LinkReport& report) {
                      report.set_gateway_name(options_.identity.name());
@@ -117,7 +152,7 @@ void Gateway::register_methods() {
   });
   control_server_->register_method(kListExports, [this](const proto::Empty&, Responder responder) {
     proto::ListExportsReply reply;
-    reply.set_is_restored(restorer_.is_complete());
+    reply.set_is_restored(reconciler_.is_complete());
     dispatcher_.list_exports([reply, responder = std::move(responder)](const auto& infos) mutable {
       reply.mutable_exports()->Add(infos.begin(), infos.end());
       responder.send_reply(reply);
@@ -217,12 +252,7 @@ void Gateway::resolve_name(const std::string& name,
                    removed_counts && std::ranges::count(*removed_counts, 1) > 0);
         });
   };
-  // The export would take over the address of that snapshot's readers.
-  if (restorer_.has_legacy_snapshot(name)) {
-    find_legacy_snapshot(monitors_, name, std::move(remove_others));
-  } else {
-    find_target(monitors_, name, std::move(remove_others));
-  }
+  find_target(monitors_, name, std::move(remove_others));
 }
 
 void Gateway::remove_if_deleted(const ExportKey& key, const std::string& name,
@@ -243,7 +273,7 @@ void Gateway::remove_if_deleted(const ExportKey& key, const std::string& name,
 
 void Gateway::attach_target(const proto::VolumeInfo& target,
                             const proto::AttachExportRequest& request, ExportCallback callback) {
-  if (!restorer_.is_complete() && request.mode() != proto::ATTACH_FORCE) {
+  if (request.mode() != proto::ATTACH_FORCE) {
     dispatcher_.run_operation(get_export_key(target),
                               std::bind_front(resume_and_attach, target, request),
                               std::move(callback));
@@ -258,32 +288,10 @@ void Gateway::attach_target(const proto::VolumeInfo& target,
 }
 
 void Gateway::restore_target(const proto::VolumeInfo& target, Callback<void> callback) {
-  dispatcher_.run_operation(get_export_key(target), std::bind_front(resume_unless_exported, target),
+  dispatcher_.run_operation(get_export_key(target), std::bind_front(converge_export, target),
                             [callback = std::move(callback)](const auto& result) mutable {
                               callback(result.map([](const auto& /*info*/) {}));
                             });
-}
-
-void Gateway::request_access_tokens() {
-  for (const auto& [key, info] : dispatcher_.get_exports()) {
-    if (info.has_access_token() || info.state() != proto::EXPORT_SERVING ||
-        !token_requests_.insert(key).second) {
-      continue;
-    }
-    const auto finish = [this, key](const Result<proto::ExportInfo>& result) {
-      const std::optional<ErrorCode> code = get_error_code(result);
-      if (code != ErrorCode::kNotFound && code != ErrorCode::kFailedPrecondition) {
-        token_requests_.erase(key);
-      }
-    };
-    find_target(monitors_, key, info.volume_name(), [this, finish](const auto& target) {
-      if (target) {
-        attach_target(*target, make_resume_request(*target), finish);
-      } else {
-        finish(forward_error(target));
-      }
-    });
-  }
 }
 
 }  // namespace kobalt

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "gateway/export_dispatcher.h"
-#include "gateway/export_restorer.h"
+#include "gateway/export_reconciler.h"
 #include "gateway/leader_link.h"
 #include "protocol/probes/link_prober.h"
 #include "protocol/rpc/rpc_server.h"
@@ -17,7 +17,7 @@ namespace kobalt {
 /// passes the operation to the worker that has the export, which handles all of its I/O.
 class Gateway {
  public:
-  /// `restoration_handler` is the completion of ExportRestorer. `host` and `dispatcher` outlive
+  /// `restoration_handler` is the completion of ExportReconciler. `host` and `dispatcher` outlive
   /// this object, and the dispatcher runs no callback after it is destroyed.
   Gateway(const RpcContext& context, GatewayOptions options, GatewayHost& host,
           ExportDispatcher& dispatcher, Callback<void> restoration_handler);
@@ -51,18 +51,14 @@ class Gateway {
   void attach_target(const proto::VolumeInfo& target, const proto::AttachExportRequest& request,
                      ExportCallback callback);
   void restore_target(const proto::VolumeInfo& target, Callback<void> callback);
-  /// Gives access tokens to the exports from before the upgrade was finalized.
-  void request_access_tokens();
 
   GatewayOptions options_;
   ExportDispatcher& dispatcher_;
   MonitorChannel monitors_;
   /// Null once the gateway is stopping.
   std::unique_ptr<RpcServer> control_server_;
-  /// The exports for which an access token is being requested, or was refused.
-  std::set<ExportKey> token_requests_;
   std::set<std::string> pending_lookups_;
-  ExportRestorer restorer_;
+  ExportReconciler reconciler_;
   LeaderLink leader_link_;
   LinkProber link_prober_;
 };

@@ -16,11 +16,11 @@ constexpr std::size_t kMaxResultCount = 4096;
 }  // namespace
 
 LeaderLink::LeaderLink(EventLoop& loop, MonitorChannel& monitors, const GatewayOptions& options,
-                       CommandHandler command_handler, Task finalization_handler)
+                       CommandHandler command_handler, DigestHandler digest_handler)
     : monitors_(monitors),
       options_(options),
       command_handler_(std::move(command_handler)),
-      finalization_handler_(std::move(finalization_handler)),
+      digest_handler_(std::move(digest_handler)),
       poll_timer_(loop) {
   send_poll();
 }
@@ -57,9 +57,9 @@ void LeaderLink::handle_instructions(const Result<proto::GatewayInstructions>& i
   } else {
     poll_timer_.start(std::min<Duration>(delay, kPollTimeout), [this] { send_poll(); });
   }
-  if (instructions->cluster_version() != proto::CLUSTER_VERSION_1) {
-    cluster_version_ = decode_version(instructions->cluster_version());
-    finalization_handler_();
+  cluster_version_ = decode_version(instructions->cluster_version());
+  if (instructions->has_attachment_digest()) {
+    digest_handler_(instructions->attachment_digest());
   }
 }
 

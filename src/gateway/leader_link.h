@@ -22,10 +22,12 @@ class LeaderLink {
   using CommandHandler =
       absl::AnyInvocable<void(const proto::GatewayCommand&, Callback<proto::ExportInfo>)>;
 
-  /// `finalization_handler` runs after each poll once the upgrade is finalized. The references
-  /// outlive this object.
+  /// Receives each GatewayInstructions.attachment_digest.
+  using DigestHandler = absl::AnyInvocable<void(std::uint64_t)>;
+
+  /// The references outlive this object.
   LeaderLink(EventLoop& loop, MonitorChannel& monitors, const GatewayOptions& options,
-             CommandHandler command_handler, Task finalization_handler);
+             CommandHandler command_handler, DigestHandler digest_handler);
 
   /// Returns false until the leader has answered a poll.
   [[nodiscard]] bool is_enabled(Feature feature) const {
@@ -41,7 +43,7 @@ class LeaderLink {
   MonitorChannel& monitors_;
   const GatewayOptions& options_;
   CommandHandler command_handler_;
-  Task finalization_handler_;
+  DigestHandler digest_handler_;
   ClusterVersion cluster_version_ = kMinPeerVersion;
   std::set<std::uint64_t> running_command_ids_;
   /// The latest results, for commands that are sent again after a failover. The oldest is first.

@@ -4,9 +4,11 @@
 #include "monitor/catalog/attachments.h"
 #include "monitor/catalog/rename.h"
 #include "monitor/catalog/volume_record.h"
+#include "monitor/gateways/attachment_records.h"
 #include "monitor/gateways/exports.h"
 #include "monitor/gateways/gateway_list.h"
 #include "protocol/messages/gateway_methods.h"
+#include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/rename_methods.h"
 
 namespace kobalt {
@@ -27,6 +29,25 @@ Result<proto::OpenExportReply> handle_open(Leader& leader, ChangeDraft& draft,
     return open_export(draft, leader.get_leases(), leader.get_gateways(), request,
                        leader.get_time());
   });
+}
+
+void handle_snapshot_open(Leader& leader, proto::SnapshotAttachmentRequest request,
+                          Responder responder) {
+  if (!leader.get_state().is_enabled(Feature::kAttachmentRecords)) {
+    responder.send_error({ErrorCode::kUnsupported, "the upgrade is not finalized"});
+    return;
+  }
+  // The lookup of a record that the sender has saved changes nothing, and needs no commit quorum.
+  const bool is_lookup = request.is_resumed() && request.attachment().commit_sequence() != 0 &&
+                         leader.get_pipeline().is_established();
+  RequestRouter::submit_request(
+      leader, is_lookup ? Scope::kQuery : Scope::kRecords, std::move(request), std::move(responder),
+      [](Leader& self, ChangeDraft& draft, const auto& queued) {
+        return record_contact(self, queued.gateway(), {}).and_then([&] {
+          return open_snapshot_export(draft, self.get_gateways(), queued);
+        });
+      },
+      kSendReply);
 }
 
 void handle_release(Leader& leader, proto::SharingRequest request, Responder responder) {
@@ -61,7 +82,10 @@ void log_command(Leader& leader, const proto::CallGatewayRequest& request, const
   const std::string& name =
       command.has_attach() ? command.attach().volume_name() : command.detach().volume_name();
   if (const VolumeId* volume_id = find_value(leader.get_state().get_volume_ids(), name);
-      volume_id != nullptr && validate_holder(request.gateway_name())) {
+      volume_id != nullptr && validate_holder(request.gateway_name()) &&
+      leader.get_command_relay().record_token(command.has_attach()
+                                                  ? command.attach().attach_token()
+                                                  : command.detach().detach_token())) {
     EventRecorder& events = leader.get_events();
     events.record_event(
         make_audit_entry(events.make_author(caller, request),
@@ -82,6 +106,19 @@ void add_gateway_routes(RequestRouter& router) {
                       [](Leader&, ChangeDraft& draft, const auto& request) {
                         return rename_volume(draft, request);
                       });
+  router.route_request(kOpenSnapshotExport, handle_snapshot_open);
+  router.route_update(kCloseSnapshotExport, Scope::kRecords,
+                      [](Leader& leader, ChangeDraft& draft, const auto& request) {
+                        return close_snapshot_export(draft, leader.get_gateways(), request);
+                      });
+  router.route_query(kListAttachments, [](Leader& leader, const auto& request) {
+    return list_attachments(leader.get_state(), request);
+  });
+  router.route_request(kReportSnapshotWait, [](Leader& leader, const auto& report,
+                                               Responder responder) {
+    leader.get_status_service().get_holders().record_snapshot_wait(responder.get_caller(), report);
+    responder.send_reply(proto::Empty());
+  });
   router.route_request(kReleaseVolume, handle_release);
   router.route_request(kPollGateway, handle_poll);
   router.route_request(kCallGateway, [](Leader& leader, const auto& request, Responder responder) {

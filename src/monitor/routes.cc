@@ -155,8 +155,11 @@ void finish_attach(Leader& leader, const proto::AttachVolumeRequest& request,
 }
 
 void handle_attach(Leader& leader, proto::AttachVolumeRequest request, Responder responder) {
+  // A snapshot's ids never denote anything else, so their lookup needs no commit quorum.
+  const bool is_lookup = request.volume_id() != 0 && request.snapshot_id() != 0 &&
+                         leader.get_pipeline().is_established();
   RequestRouter::submit_request(
-      leader, Scope::kRecords, std::move(request), std::move(responder),
+      leader, is_lookup ? Scope::kQuery : Scope::kRecords, std::move(request), std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {
         return check_fence_possible(self, draft, queued).and_then([&] {
           return attach_volume(draft, self.get_leases(), queued, self.get_time());

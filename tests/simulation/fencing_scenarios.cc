@@ -269,6 +269,7 @@ std::vector<Scenario> list_fencing_scenarios() {
           {"isolate_client_with_deposed_server", isolate_client_with_deposed_server},
           {"restart_servers_under_fenced_client", restart_servers_under_fenced_client},
           {"reconnect_stale_clients", reconnect_stale_clients},
+          {"converge_on_attachment_records", converge_on_attachment_records},
           {"start_gateway_under_used_name", start_gateway_under_used_name},
           {"force_attach_without_fenced_quorum", force_attach_without_fenced_quorum},
           {"read_under_old_lease", read_under_old_lease},

@@ -64,6 +64,8 @@ class VolumeMeter {
   /// The rate limit delayed the operation from `submit_time` to `start_time`.
   void record_operation(Direction direction, std::uint64_t size_bytes, TimePoint submit_time,
                         TimePoint start_time, bool has_succeeded);
+  /// Ends an interval, and adds the oldest pending request if it has waited for seconds.
+  void sample_wait(proto::ClientSamples& samples);
 
  private:
   friend class ClientMeter;
@@ -73,7 +75,6 @@ class VolumeMeter {
     TimePoint end_time;
   };
 
-  void sample_wait(proto::ClientSamples& samples);
   /// Adds nothing if the volume was idle.
   void take_samples(proto::ClientSamples& samples);
 

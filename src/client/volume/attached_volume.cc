@@ -33,6 +33,7 @@ AttachedVolume::AttachedVolume(ClientContext& context, const proto::VolumeInfo& 
   attachment_.set_settings_handler(std::bind_front(&AttachedVolume::apply_settings, this));
   apply_settings(volume);
   if (volume.snapshot_id() != 0) {
+    wait_reporter_.emplace(context, volume, meter_);
     limit_poller_.emplace(context, volume, std::bind_front(&AttachedVolume::apply_limits, this),
                           [this] { handle_snapshot_refusal(); });
   }

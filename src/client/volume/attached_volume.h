@@ -11,6 +11,7 @@
 #include "client/volume/flattener.h"
 #include "client/volume/range_transfer.h"
 #include "client/volume/snapshot_limit_poller.h"
+#include "client/volume/snapshot_wait_reporter.h"
 #include "client/volume/volume.h"
 
 namespace kobalt {
@@ -108,6 +109,7 @@ class AttachedVolume final : public Volume {
   std::optional<Flattener> flattener_;
   std::optional<SnapshotLimitPoller> limit_poller_;
   VolumeMeter meter_;
+  std::optional<SnapshotWaitReporter> wait_reporter_;
   std::uint64_t size_bytes_ = 0;
   std::uint64_t pending_count_ = 0;
   /// The writes and discards among the pending operations.

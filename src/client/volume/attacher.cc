@@ -89,6 +89,7 @@ Result<void> Attacher::accept_reply(const proto::AttachVolumeReply& reply) {
 proto::SharingRequest Attacher::build_sharing_request(const std::string& name) const {
   proto::SharingRequest request;
   request.set_name(name);
+  request.set_lock_id(lock_id_);
   request.set_holder(holder_name_);
   request.set_request_token(get_loop().generate_random());
   return request;

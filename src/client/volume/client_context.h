@@ -21,6 +21,7 @@ struct ClientContext : AttachmentContext {
         links{{rpc_context.loop, servers.get_cluster().get_link_window(Direction::kRead)},
               {rpc_context.loop, servers.get_cluster().get_link_window(Direction::kWrite)}} {}
 
+  std::string holder_name;
   OriginTable origins;
   PerDirection<LinkScheduler> links;
 };

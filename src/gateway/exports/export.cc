@@ -88,11 +88,11 @@ bool Export::admit_guest(const proto::ClientId& client) {
 }
 
 bool Export::commit_admission(const Result<void>& admission) {
+  set_unclaimed(is_unclaimed() && !admission);
   const Result<void> admitted = admission.and_then([this] { return host_.save_export(state_); });
   if (!admitted) {
     spdlog::warn("volume {}: refusing a client: {}", state_.name(), admitted.error().message);
   }
-  is_unclaimed_ = is_unclaimed_ && !admitted;
   return admitted.has_value();
 }
 

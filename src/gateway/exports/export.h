@@ -29,9 +29,8 @@ class Export final : private ClientGate {
     volume_->set_attach_paused(is_provisional);
   }
 
-  /// An unclaimed export was opened by a restart that had interrupted its attach. No command has
-  /// returned its address and no client has connected, so the next attach may take it.
-  void set_unclaimed(bool is_unclaimed) { is_unclaimed_ = is_unclaimed; }
+  /// See LocalExport.is_unclaimed. start_serving saves it.
+  void set_unclaimed(bool is_unclaimed) { state_.set_is_unclaimed(is_unclaimed); }
 
   /// Stops serving for good, and returns who may still have the address.
   proto::ClientReport stop_serving();
@@ -44,7 +43,7 @@ class Export final : private ClientGate {
   [[nodiscard]] Volume& get_volume() const { return *volume_; }
   [[nodiscard]] const proto::LocalExport& get_state() const { return state_; }
   [[nodiscard]] bool is_provisional() const { return is_provisional_; }
-  [[nodiscard]] bool is_unclaimed() const { return is_unclaimed_; }
+  [[nodiscard]] bool is_unclaimed() const { return state_.is_unclaimed(); }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   [[nodiscard]] bool is_serving() const { return !is_stopped_ && !volume_->is_fenced(); }
   [[nodiscard]] proto::ExportInfo describe_export() const;
@@ -69,7 +68,6 @@ class Export final : private ClientGate {
   std::unique_ptr<ExportServer> server_;
   bool is_stopped_ = false;
   bool is_provisional_ = false;
-  bool is_unclaimed_ = false;
 };
 
 }  // namespace kobalt

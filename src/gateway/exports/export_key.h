@@ -16,6 +16,11 @@ struct ExportKey {
   VolumeId volume_id = 0;
   std::optional<LayerId> snapshot_layer;
 
+  /// Returns 0 for a volume.
+  [[nodiscard]] std::uint32_t get_snapshot_id() const {
+    return snapshot_layer ? *snapshot_layer + 1 : 0;
+  }
+
   friend auto operator<=>(const ExportKey&, const ExportKey&) = default;
 };
 

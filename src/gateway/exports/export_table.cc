@@ -8,7 +8,6 @@
 #include "gateway/exports/local_export.h"
 #include "gateway/exports/target_lookup.h"
 #include "protocol/messages/gateway_methods.h"
-#include "protocol/messages/upgrade_methods.h"
 
 namespace kobalt {
 namespace {
@@ -34,7 +33,8 @@ Result<void> check_compatible(const Export& serving, const proto::AttachExportRe
   // The leader sends a command again to a gateway that has restarted.
   const bool is_repeated =
       request.attach_token() != 0 && request.attach_token() == state.record().attach_token();
-  if (is_exclusive ? (request.may_exist() || is_repeated) && has_protocol &&
+  if (is_exclusive ? (request.may_exist() || is_repeated) &&
+                         (has_protocol || (is_repeated && !request.has_protocol())) &&
                          request.tcp_address() == state.record().tcp_address()
                    : has_protocol || !request.has_protocol()) {
     return {};
@@ -76,7 +76,8 @@ void ExportTable::attach_export(const proto::VolumeInfo& target,
       (key.snapshot_layer && request.mode() == proto::ATTACH_RESUME)) {
     attach.resumed = host_.load_export(key, target.name());
   }
-  if (const Result<void> validity = validate_attach(attach, is_member || attach.resumed);
+  if (const Result<void> validity =
+          validate_attach(attach, is_member || attach.resumed || key.snapshot_layer);
       !validity) {
     attach.callback(forward_error(validity));
   } else if (is_member) {
@@ -129,6 +130,7 @@ proto::ExportSettings ExportTable::build_settings(const proto::AttachExportReque
 
 void ExportTable::attach_target(Attach attach) {
   const proto::AttachExportRequest request = attach.request;
+  const proto::ExportSettings settings = attach.settings;
   const ExportKey key = attach.key;
   const std::string name = attach.target.name();
   auto completion = [this,
@@ -154,7 +156,7 @@ void ExportTable::attach_target(Attach attach) {
     client_.attach_shareable_volume(
         name, request.mode(),
         request.has_known_sequence() ? std::optional(request.known_sequence()) : std::nullopt,
-        std::move(completion), key.volume_id);
+        std::move(completion), key.volume_id, &settings);
   }
 }
 
@@ -212,21 +214,37 @@ std::unique_ptr<Timer> ExportTable::schedule_provisional_export(const Attach& at
 }
 
 void ExportTable::open_snapshot_export(Attach attach) {
+  Result<proto::LocalExport> proposed =
+      build_snapshot_export(context_.cluster_id, attach.target, attach.settings, attach.resumed);
+  if (!proposed) {
+    attach.callback(forward_error(proposed));
+    return;
+  }
+  proposed->set_attach_sequence(attach.resumed ? attach.resumed->attach_sequence()
+                                               : attach.request.known_sequence());
+  proposed->set_commit_sequence(attach.resumed ? attach.resumed->commit_sequence() : 0);
+  proto::SnapshotAttachmentRequest request = build_snapshot_request(options_.identity, *proposed);
+  request.set_is_resumed(attach.request.mode() == proto::ATTACH_RESUME);
+  request.set_is_duplicate(host_.is_duplicate());
+  const bool has_proposal = attach.resumed || !request.is_resumed();
+  if (!has_proposal) {
+    request.mutable_attachment()->clear_export_record();
+  }
   monitors_.call_method(
-      kGetUpgradeStatus, {}, kGatewayRequestTimeout,
-      [this, attach = std::move(attach)](const auto& status) mutable {
-        if (!status && status.error().code != ErrorCode::kUnsupported) {
-          attach.callback(forward_error(status));
-          return;
+      kOpenSnapshotExport, request, kGatewayRequestTimeout,
+      [this, has_proposal, state = std::move(*proposed),
+       attach = std::move(attach)](const Result<proto::AttachmentRecord>& stored) mutable {
+        if (stored) {
+          *state.mutable_record() = stored->export_record();
+          state.mutable_record()->set_socket_directory(options_.socket_directory);
+          state.set_attach_sequence(stored->attach_sequence());
+          state.set_commit_sequence(stored->commit_sequence());
         }
-        Result<proto::LocalExport> state = build_snapshot_export(
-            context_.cluster_id, status && get_cluster_version(*status) >= kMinPeerVersion,
-            attach.target, attach.settings, attach.resumed);
-        if (state) {
-          state->set_attach_sequence(attach.resumed ? attach.resumed->attach_sequence()
-                                                    : attach.request.known_sequence());
-        }
-        attach.callback(state ? serve_export(attach, *state, false) : forward_error(state));
+        // Until the upgrade is finalized, the gateway's copy is the only record.
+        const bool is_attached =
+            stored || (has_proposal && stored.error().code == ErrorCode::kUnsupported);
+        attach.callback(is_attached ? serve_export(attach, std::move(state), false)
+                                    : forward_error(stored));
       });
 }
 
@@ -240,9 +258,8 @@ Result<proto::ExportInfo> ExportTable::serve_export(Attach& attach, proto::Local
   const bool is_new = entry == nullptr || attach.volume != nullptr ||
                       !is_same_session(entry->get_state(), state) ||
                       entry->get_state().record().protocol() != state.record().protocol();
-  // Only a record that began with its session tells whether the export was open before.
-  const bool is_unclaimed = is_new && attach.request.mode() == proto::ATTACH_RESUME &&
-                            !was_opened && state.record().first_session_id() != 0;
+  const bool is_unclaimed =
+      attach.request.mode() == proto::ATTACH_RESUME && is_export_unclaimed(state, attach.resumed);
   if (!is_new) {
     entry->update_state(std::move(state));
     entry->set_provisional(false);
@@ -297,7 +314,16 @@ void ExportTable::detach_export(const ExportKey& key, Callback<void> callback) {
   *request.mutable_gateway() = options_.identity;
   *request.mutable_clients() = entry.stop_serving();
   if (key.snapshot_layer) {
-    detach_volume(key, std::move(callback));
+    monitors_.call_method(
+        kCloseSnapshotExport, build_snapshot_request(options_.identity, entry.get_state()),
+        kGatewayRequestTimeout,
+        [this, key, callback = std::move(callback)](const Result<proto::Empty>& reply) mutable {
+          if (reply || reply.error().code == ErrorCode::kUnsupported) {
+            detach_volume(key, std::move(callback));
+          } else {
+            callback(forward_error(reply));
+          }
+        });
     return;
   }
   monitors_.call_method(
@@ -333,6 +359,14 @@ void ExportTable::remove_export(ExportKey key, bool is_detached) {
   const auto entry = exports_.extract(key);
   spdlog::info("volume {}: detached", entry.mapped()->get_state().name());
   entry.mapped()->discard_state(is_detached);
+}
+
+void ExportTable::discard_saved_export(const ExportKey& key) {
+  for (const proto::LocalExport& state : host_.list_snapshot_exports()) {
+    if (get_export_key(state) == key && !has_export(key)) {
+      host_.remove_export(state);
+    }
+  }
 }
 
 void ExportTable::suspend_exports(Task completion) {

@@ -28,6 +28,9 @@ class ExportTable {
   /// Stops serving an export of this table and detaches it. May be called again after a failure.
   void detach_export(const ExportKey& key, Callback<void> callback);
 
+  /// Removes the saved state of a snapshot, unless it is exported.
+  void discard_saved_export(const ExportKey& key);
+
   /// Stops serving, and ends each attachment cleanly with the volume reserved for this holder.
   /// `completion` runs when every attempt has ended.
   void suspend_exports(Task completion);

@@ -55,15 +55,39 @@ Result<proto::LocalExport> build_volume_export(const proto::OpenExportReply& gra
   return state;
 }
 
-Result<proto::LocalExport> build_snapshot_export(ClusterId cluster_id, bool is_finalized,
+Result<proto::LocalExport> build_snapshot_export(ClusterId cluster_id,
                                                  const proto::VolumeInfo& snapshot,
                                                  const proto::ExportSettings& settings,
                                                  const std::optional<proto::LocalExport>& resumed) {
   const std::array<std::uint64_t, 2> identity{snapshot.volume_id(),
                                               get_top_layer(snapshot.layers())};
   const std::uint64_t access_token = XXH64(identity.data(), sizeof(identity), cluster_id) | 1U;
-  return add_local_record(identify_export(snapshot, is_finalized ? access_token : 0), settings,
-                          resumed);
+  return add_local_record(identify_export(snapshot, access_token), settings, resumed);
+}
+
+bool is_export_unclaimed(const proto::LocalExport& state,
+                         const std::optional<proto::LocalExport>& saved) {
+  const proto::ExportRecord& record = state.record();
+  if (saved && saved->record().session_id() == record.session_id()) {
+    return saved->is_unclaimed();
+  }
+  // An export is saved before it serves, and only a reboot, which begins a session, erases that.
+  return record.is_unclaimed() ||
+         (record.session_id() != 0 && record.session_id() == record.first_session_id());
+}
+
+proto::SnapshotAttachmentRequest build_snapshot_request(const proto::GatewayIdentity& gateway,
+                                                        const proto::LocalExport& state) {
+  proto::SnapshotAttachmentRequest request;
+  *request.mutable_gateway() = gateway;
+  proto::AttachmentRecord& attachment = *request.mutable_attachment();
+  attachment.set_volume_id(state.volume_id());
+  attachment.set_snapshot_id(get_export_key(state).get_snapshot_id());
+  attachment.set_name(state.name());
+  *attachment.mutable_export_record() = state.record();
+  attachment.set_attach_sequence(state.attach_sequence());
+  attachment.set_commit_sequence(state.commit_sequence());
+  return request;
 }
 
 }  // namespace kobalt

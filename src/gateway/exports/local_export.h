@@ -15,11 +15,18 @@ Result<proto::LocalExport> build_volume_export(const proto::OpenExportReply& gra
                                                const proto::ExportSettings& settings,
                                                const std::optional<proto::LocalExport>& resumed);
 
-/// The catalog has no record of a snapshot's export. Its content never changes, so its access token
+/// A snapshot's content never changes, so its access token
 /// derives from its identity and is never replaced.
-Result<proto::LocalExport> build_snapshot_export(ClusterId cluster_id, bool is_finalized,
+Result<proto::LocalExport> build_snapshot_export(ClusterId cluster_id,
                                                  const proto::VolumeInfo& snapshot,
                                                  const proto::ExportSettings& settings,
                                                  const std::optional<proto::LocalExport>& resumed);
+
+/// Returns LocalExport.is_unclaimed for an export that is resumed with `state`.
+bool is_export_unclaimed(const proto::LocalExport& state,
+                         const std::optional<proto::LocalExport>& saved);
+
+proto::SnapshotAttachmentRequest build_snapshot_request(const proto::GatewayIdentity& gateway,
+                                                        const proto::LocalExport& state);
 
 }  // namespace kobalt

@@ -8,6 +8,7 @@
 #include "monitor/catalog/sharing.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_record.h"
+#include "protocol/messages/export_address.h"
 #include "protocol/messages/layer_codec.h"
 
 namespace kobalt {
@@ -16,6 +17,11 @@ namespace {
 Result<void> validate_attach(const ChangeDraft& draft, const proto::VolumeRecord& volume,
                              const proto::AttachVolumeRequest& request) {
   if (Result<void> validity = validate_holder(request.holder()); !validity) {
+    return validity;
+  }
+  proto::ExportRecord scratch_record;
+  if (Result<void> validity = apply_export_settings(scratch_record, request.export_settings());
+      !validity) {
     return validity;
   }
   if (volume.generation() == std::numeric_limits<Generation>::max()) {
@@ -161,6 +167,11 @@ Result<proto::AttachVolumeReply> attach_volume(ChangeDraft& draft, LeaseTable& l
       return reply;
     }
     issue_generation(draft, leases, volume, request, now);
+    if (request.has_export_settings() && volume.standby().empty()) {
+      // validate_attach has accepted the settings.
+      std::ignore = record_export_settings(volume, request.holder(), request.lock_id(),
+                                           request.export_settings());
+    }
     draft.put_volume(volume);
   } else if (!volume.is_attached()) {
     return make_error(ErrorCode::kFenced, "generation={} of volume '{}' was already detached",

@@ -83,8 +83,31 @@ Result<proto::VolumeInfo> edit_members(ChangeDraft& draft, const proto::SharingR
 }  // namespace
 
 Result<proto::VolumeInfo> join_volume(ChangeDraft& draft, const proto::SharingRequest& request) {
-  return edit_members(draft, request,
-                      [&](auto& volume) { return add_member(draft, volume, request.holder()); });
+  return edit_members(draft, request, [&](proto::VolumeRecord& volume) {
+    const bool is_new = !is_member(volume, request.holder()) && request.has_export_settings();
+    return add_member(draft, volume, request.holder()).and_then([&] {
+      return is_new ? record_export_settings(volume, request.holder(), request.lock_id(),
+                                             request.export_settings())
+                    : Result<void>();
+    });
+  });
+}
+
+Result<void> record_export_settings(proto::VolumeRecord& volume, const std::string& gateway_name,
+                                    std::uint64_t lock_id, const proto::ExportSettings& settings) {
+  proto::ExportRecord* record = find_export_session(volume, gateway_name);
+  if (record == nullptr || record->phase() != proto::PHASE_RESERVED ||
+      is_mutated("attachment_omit_settings")) {
+    return {};
+  }
+  record->mutable_gateway()->set_lock_id(lock_id);
+  record->set_is_unclaimed(true);
+  if (settings.tcp_address().empty() && volume.standby().empty()) {
+    record->set_protocol(volume.released_protocol());
+  }
+  return apply_export_settings(*record, settings).and_then([&] {
+    return volume.standby().empty() ? Result<void>() : check_migration_protocol(record->protocol());
+  });
 }
 
 Result<proto::VolumeInfo> leave_volume(ChangeDraft& draft, const proto::SharingRequest& request) {
@@ -141,6 +164,10 @@ void assign_holder(const ChangeDraft& draft, proto::VolumeRecord& volume,
 }
 
 void remove_holder(proto::VolumeRecord& volume) {
+  if (const proto::ExportRecord* record = find_export_session(volume, volume.holder())) {
+    volume.set_released_protocol(record->phase() == proto::PHASE_CLOSED ? proto::PROTOCOL_NBD
+                                                                        : record->protocol());
+  }
   volume.set_holder(volume.standby());
   volume.clear_standby();
   volume.set_is_handover_requested(false);

@@ -30,4 +30,9 @@ void assign_holder(const ChangeDraft& draft, proto::VolumeRecord& volume,
 /// Makes the standby, if there is one, the holder of the detached volume.
 void remove_holder(proto::VolumeRecord& volume);
 
+/// Stores the settings of the session that the same commit begins, so that a restart of the gateway
+/// completes the attach as it was requested. A failure leaves `volume` partly changed.
+Result<void> record_export_settings(proto::VolumeRecord& volume, const std::string& gateway_name,
+                                    std::uint64_t lock_id, const proto::ExportSettings& settings);
+
 }  // namespace kobalt

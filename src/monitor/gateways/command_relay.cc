@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "monitor/catalog/volume_record.h"
+#include "monitor/gateways/attachment_records.h"
 #include "monitor/gateways/report_batching.h"
 
 namespace kobalt {
@@ -52,10 +53,24 @@ void CommandRelay::add_command(const proto::CallGatewayRequest& request, Respond
   deliver_commands(key.first);
 }
 
+bool CommandRelay::record_token(std::uint64_t token) {
+  if (token != 0 && std::ranges::count(recent_tokens_, token) > 0) {
+    return false;
+  }
+  if (recent_tokens_.size() == kMaxCommandCount) {
+    recent_tokens_.pop_front();
+  }
+  recent_tokens_.push_back(token);
+  return true;
+}
+
 proto::GatewayInstructions CommandRelay::build_instructions(
     const proto::GatewayReport& report) const {
   proto::GatewayInstructions instructions;
   instructions.set_cluster_version(encode_version(state_.get_version()));
+  if (state_.is_enabled(Feature::kAttachmentRecords)) {
+    instructions.set_attachment_digest(compute_attachment_digest(state_, report.gateway()));
+  }
   const std::string& name = report.gateway().name();
   if (gateways_.count_running(name) > 1) {
     return instructions;

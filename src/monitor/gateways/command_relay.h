@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <string>
 #include <utility>
@@ -27,6 +28,9 @@ class CommandRelay {
   void add_poll(const proto::GatewayReport& report, Responder responder);
   /// Replies with the result, or with an error in the result once the gateway is silent.
   void add_command(const proto::CallGatewayRequest& request, Responder responder);
+  /// Returns false if a recent call had the same nonzero `token`, so that the audit log gets one
+  /// entry for a request and its repetitions.
+  bool record_token(std::uint64_t token);
 
  private:
   /// A gateway's name, and a lock id or a command id.
@@ -56,6 +60,8 @@ class CommandRelay {
   Duration poll_timeout_;
   std::map<Key, Pending<proto::GatewayReport>> polls_;
   std::map<Key, Pending<proto::GatewayCommand>> commands_;
+  /// The oldest is first.
+  std::deque<std::uint64_t> recent_tokens_;
 };
 
 }  // namespace kobalt

@@ -9,40 +9,12 @@
 namespace kobalt {
 namespace {
 
-using Liveness = GatewayTable::Liveness;
-
-tl::unexpected<Error> make_duplicate_error(const proto::VolumeRecord& volume,
+tl::unexpected<Error> make_duplicate_error(const std::string& name,
                                            const std::string& gateway_name) {
   return make_error(ErrorCode::kInUse,
                     "volume '{}' is attached to another running gateway named {}; give each "
                     "machine its own host name or gateway_name",
-                    volume.name(), gateway_name);
-}
-
-/// Decides whether the sender may replace `recorded`, which has its name but another lock.
-Result<void> check_successor(const proto::VolumeRecord& volume,
-                             const proto::GatewayIdentity& recorded, Liveness liveness,
-                             const proto::OpenExportRequest& request) {
-  if (liveness == Liveness::kRunning && !is_mutated("gateway_ignore_running_original")) {
-    return make_duplicate_error(volume, recorded.name());
-  }
-  if (liveness == Liveness::kUnknown) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the new leader does not know yet whether another gateway named {} runs",
-                      recorded.name());
-  }
-  // A gateway that does not run as root cannot read the UUID.
-  const std::string& hardware_id = request.gateway().hardware_id();
-  const bool is_other_machine = !hardware_id.empty() && !recorded.hardware_id().empty() &&
-                                hardware_id != recorded.hardware_id() &&
-                                !is_mutated("gateway_ignore_hardware_id");
-  if (is_other_machine || request.is_duplicate()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume '{0}' is attached to another machine's gateway named {1}; if that "
-                      "machine is gone, run `kobalt volume detach {0} --gateway {1} --force`",
-                      volume.name(), recorded.name());
-  }
-  return {};
+                    name, gateway_name);
 }
 
 Result<void> check_identity(const proto::VolumeRecord& volume, LeaseTable& leases,
@@ -57,13 +29,13 @@ Result<void> check_identity(const proto::VolumeRecord& volume, LeaseTable& lease
   if (const proto::ExportRecord* record = find_export_session(volume, sender.name())) {
     return has_lock(*record, sender.lock_id())
                ? Result<void>()
-               : check_successor(volume, record->gateway(),
-                                 gateways.get_liveness(record->gateway()), request);
+               : check_successor(volume.name(), record->gateway(), gateways, sender,
+                                 request.is_duplicate());
   }
   // Without a record, only the attachment's lock and lease reveal another gateway.
   if (is_attached_holder && volume.lock_id() != sender.lock_id() &&
       !leases.is_holder_silent(volume, now)) {
-    return make_duplicate_error(volume, sender.name());
+    return make_duplicate_error(volume.name(), sender.name());
   }
   return {};
 }
@@ -96,12 +68,17 @@ Result<proto::OpenExportReply> grant_access(ChangeDraft& draft, proto::VolumeRec
     *record->mutable_gateway() = request.gateway();
     record->set_phase(proto::PHASE_OPEN);
     record->clear_clients();
+    volume.clear_released_protocol();
     const Result<void> applied = apply_export_settings(*record, request.settings()).and_then([&] {
       return volume.standby().empty() ? Result<void>()
                                       : check_migration_protocol(record->protocol());
     });
     if (!applied) {
       return forward_error(applied);
+    }
+    // A restart leaves the TCP address unset.
+    if (request.settings().has_tcp_address()) {
+      record->clear_is_unclaimed();
     }
     if (volume.access_token() == 0) {
       volume.set_access_token(request.proposed_access_token());
@@ -120,6 +97,33 @@ Result<proto::OpenExportReply> grant_access(ChangeDraft& draft, proto::VolumeRec
 }
 
 }  // namespace
+
+Result<void> check_successor(const std::string& name, const proto::GatewayIdentity& recorded,
+                             const GatewayTable& gateways, const proto::GatewayIdentity& sender,
+                             bool is_duplicate) {
+  const GatewayTable::Liveness liveness = gateways.get_liveness(recorded);
+  if (liveness == GatewayTable::Liveness::kRunning &&
+      !is_mutated("gateway_ignore_running_original")) {
+    return make_duplicate_error(name, recorded.name());
+  }
+  if (liveness == GatewayTable::Liveness::kUnknown) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the new leader does not know yet whether another gateway named {} runs",
+                      recorded.name());
+  }
+  // A gateway that does not run as root cannot read the UUID.
+  const std::string& hardware_id = sender.hardware_id();
+  const bool is_other_machine = !hardware_id.empty() && !recorded.hardware_id().empty() &&
+                                hardware_id != recorded.hardware_id() &&
+                                !is_mutated("gateway_ignore_hardware_id");
+  if (is_other_machine || is_duplicate) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{0}' is attached to another machine's gateway named {1}; if that "
+                      "machine is gone, run `kobalt volume detach {0} --gateway {1} --force`",
+                      name, recorded.name());
+  }
+  return {};
+}
 
 Result<proto::OpenExportReply> open_export(ChangeDraft& draft, LeaseTable& leases,
                                            const GatewayTable& gateways,

@@ -6,6 +6,12 @@
 
 namespace kobalt {
 
+/// Decides whether `sender` may take the volume or snapshot `name` from `recorded`, which has its
+/// name but another lock.
+Result<void> check_successor(const std::string& name, const proto::GatewayIdentity& recorded,
+                             const GatewayTable& gateways, const proto::GatewayIdentity& sender,
+                             bool is_duplicate);
+
 // See kOpenExport and kCloseExport. An operation that fails leaves the draft unchanged.
 
 Result<proto::OpenExportReply> open_export(ChangeDraft& draft, LeaseTable& leases,

@@ -7,6 +7,7 @@
 #include "base/map_lookup.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_record.h"
+#include "monitor/gateways/attachment_records.h"
 #include "monitor/state/access_grants.h"
 #include "protocol/messages/access_methods.h"
 
@@ -196,11 +197,16 @@ Result<void> GatewayAuthorizer::permit_attach(ChangeDraft& draft,
 Result<void> end_snapshot_access(ChangeDraft& draft, const proto::GatewayAccessRequest& request) {
   const proto::VolumeInfo snapshot =
       describe_snapshot(draft, request.name()).value_or(proto::VolumeInfo());
+  const Result<bool> has_released =
+      request.is_forced() ? release_snapshot_exports(draft, request, snapshot) : false;
+  if (!has_released) {
+    return forward_error(has_released);
+  }
   return end_snapshot_grants(draft, request, snapshot)
       .and_then([&](bool has_ended) -> Result<void> {
-        if (!has_ended) {
+        if (!has_ended && !*has_released) {
           return make_error(ErrorCode::kNotFound,
-                            "snapshot {} is not attached to a restricted gateway named {}",
+                            "snapshot {} is not attached to a gateway named {}",
                             quote_text(request.name()), quote_text(request.gateway_name()));
         }
         return {};

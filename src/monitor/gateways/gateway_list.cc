@@ -32,6 +32,11 @@ proto::GatewayList build_gateway_list(const ClusterState& state, const GatewayTa
       }
     }
   }
+  for (const auto& [name, keys] : state.get_catalog_totals().attachments.get_keys_by_gateway()) {
+    gateways[name].set_name(name);
+    gateways[name].set_snapshot_count(static_cast<std::uint32_t>(std::count_if(
+        keys.begin(), keys.end(), [](const auto& key) { return key.snapshot_id != 0; })));
+  }
   proto::GatewayList list;
   for (auto& [name, gateway] : gateways) {
     *list.add_gateways() = std::move(gateway);

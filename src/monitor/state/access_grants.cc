@@ -55,6 +55,13 @@ bool has_grant(const proto::VolumeRecord& volume, GatewayId gateway_id, std::uin
   });
 }
 
+bool may_read_snapshot(const Caller& caller, const proto::VolumeRecord* volume,
+                       std::uint32_t snapshot_id) {
+  return caller.role != PeerRole::kGateway ||
+         (volume != nullptr &&
+          has_grant(*volume, get_gateway_id(caller.credential_id), snapshot_id));
+}
+
 LayerId compute_first_mutable_layer(const proto::VolumeRecord& volume) {
   const auto& snapshots = volume.snapshots();
   const auto latest = std::find_if(snapshots.rbegin(), snapshots.rend(),

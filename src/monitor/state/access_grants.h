@@ -16,6 +16,10 @@ using RevocationLookup = absl::FunctionRef<const proto::GatewayRevocation*(Gatew
 /// `snapshot_id` is 0 for the volume itself.
 bool has_grant(const proto::VolumeRecord& volume, GatewayId gateway_id, std::uint32_t snapshot_id);
 
+/// Only a restricted gateway needs a grant. `volume` may be null.
+bool may_read_snapshot(const Caller& caller, const proto::VolumeRecord* volume,
+                       std::uint32_t snapshot_id);
+
 /// Returns the layer above the volume's ready snapshots.
 LayerId compute_first_mutable_layer(const proto::VolumeRecord& volume);
 

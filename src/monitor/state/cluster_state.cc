@@ -322,6 +322,7 @@ void ClusterState::index_volume(const proto::VolumeRecord& volume, bool is_added
 void ClusterState::count_volume(const proto::VolumeRecord& volume, int increment) {
   catalog_totals_.provisioned_bytes += volume.has_trash() ? 0 : increment * volume.size_bytes();
   catalog_totals_.attached_count += volume.holder().empty() ? 0 : increment;
+  catalog_totals_.attachments.index_volume(volume, increment > 0);
   if (volume.is_shareable() && !volume.holder().empty()) {
     int& count = catalog_totals_.gateway_volume_counts[volume.holder()];
     count += increment;

@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "monitor/state/attachment_index.h"
 #include "monitor/state/audit_log.h"
 #include "monitor/state/command_journal.h"
 #include "monitor/state/monitor_state.pb.h"
@@ -45,6 +46,7 @@ struct CatalogTotals {
   std::uint64_t provisioned_bytes = 0;
   std::uint64_t attached_count = 0;
   absl::btree_map<std::string, int> gateway_volume_counts;
+  AttachmentIndex attachments;
   /// The size of their records in the log.
   std::uint64_t record_bytes = 0;
 };

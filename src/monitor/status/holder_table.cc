@@ -4,7 +4,10 @@
 #include <vector>
 
 #include "base/map_lookup.h"
+#include "monitor/catalog/volume_record.h"
+#include "monitor/state/access_grants.h"
 #include "monitor/status/findings.h"
+#include "protocol/messages/layer_codec.h"
 
 namespace kobalt {
 namespace {
@@ -37,7 +40,22 @@ void HolderTable::record_renewal(const proto::RenewLeasesRequest& request) {
   }
   for (const proto::WaitSample& wait : request.samples().waits()) {
     if (find_attached(wait) != nullptr) {
-      waits_[wait.volume_id()] = {Duration(wait.wait_nanoseconds()), now};
+      waits_[{wait.volume_id(), "", ""}] = {Duration(wait.wait_nanoseconds()), now};
+    }
+  }
+}
+
+void HolderTable::record_snapshot_wait(const Caller& caller,
+                                       const proto::SnapshotWaitReport& report) {
+  const proto::VolumeRecord* volume = find_value(state_.get_volumes(), report.volume_id());
+  if (volume == nullptr || !may_read_snapshot(caller, volume, report.snapshot_id()) ||
+      !validate_holder(report.holder())) {
+    return;
+  }
+  for (const proto::SnapshotRecord& snapshot : volume->snapshots()) {
+    if (get_top_layer(snapshot.layers()) + 1 == report.snapshot_id()) {
+      waits_[{report.volume_id(), "@" + snapshot.info().name(), report.holder()}] = {
+          Duration(report.wait_nanoseconds()), clock_.get_running_time()};
     }
   }
 }
@@ -57,18 +75,19 @@ void HolderTable::add_to_status(proto::ClusterStatus& status) const {
 
 void HolderTable::add_stalled_volumes(proto::ClusterStatus& status) const {
   std::vector<proto::Finding> findings;
-  for (const auto& [volume_id, wait] : waits_) {
+  for (const auto& [key, wait] : waits_) {
+    const auto& [volume_id, name_suffix, reader] = key;
     const proto::VolumeRecord* volume = find_value(state_.get_volumes(), volume_id);
     if (volume == nullptr || status.stalled_volumes_size() == kMaxListedVolumeCount) {
       continue;
     }
     proto::StalledVolume& stalled = *status.add_stalled_volumes();
-    stalled.set_name(volume->name());
-    stalled.set_holder(volume->holder());
+    stalled.set_name(volume->name() + name_suffix);
+    stalled.set_holder(name_suffix.empty() ? volume->holder() : reader);
     stalled.set_wait_seconds(wait.duration / 1s);
-    findings.push_back(make_finding("request_waits", "volume " + volume->name(),
+    findings.push_back(make_finding("request_waits", "volume " + stalled.name(),
                                     fmt::format("on {} has a request that has waited for {} s",
-                                                volume->holder(), stalled.wait_seconds())));
+                                                stalled.holder(), stalled.wait_seconds())));
   }
   status.set_stalled_volume_count(waits_.size());
   add_findings(findings, Severity::kDegraded, status);

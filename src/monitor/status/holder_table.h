@@ -4,9 +4,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <string>
+#include <tuple>
 
 #include "monitor/gateways/gateway_table.h"
 #include "monitor/status/link_table.h"
+#include "protocol/caller.h"
 #include "protocol/messages/volume.pb.h"
 
 namespace kobalt {
@@ -21,6 +23,8 @@ class HolderTable {
       : state_(state), clock_(clock), gateways_(gateways), links_(links) {}
 
   void record_renewal(const proto::RenewLeasesRequest& request);
+  /// Ignores a report about a snapshot that does not exist, or that `caller` may not read.
+  void record_snapshot_wait(const Caller& caller, const proto::SnapshotWaitReport& report);
   /// Called periodically.
   void expire_reports();
 
@@ -39,7 +43,8 @@ class HolderTable {
   const ServerTracker& clock_;
   const GatewayTable& gateways_;
   LinkTable& links_;
-  absl::btree_map<VolumeId, Wait> waits_;
+  /// By volume. For a snapshot, also by the suffix @SNAPSHOT and by the client.
+  absl::btree_map<std::tuple<VolumeId, std::string, std::string>, Wait> waits_;
   /// The holders that have renewed recently, and when.
   absl::flat_hash_map<std::string, Duration> renewal_times_;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
+#include <xxhash.h>
 
 namespace kobalt {
 namespace {
@@ -50,10 +51,14 @@ std::string format_nbd_tcp_uri(std::string_view export_name, std::string_view tc
 
 std::string format_disk_serial(VolumeId volume_id) { return fmt::format("kbt-{:016x}", volume_id); }
 
+std::uint64_t hash_attachment(VolumeId volume_id, std::uint32_t snapshot_id) {
+  return XXH64(&volume_id, sizeof(volume_id), snapshot_id);
+}
+
 Result<void> apply_export_settings(proto::ExportRecord& record,
                                    const proto::ExportSettings& settings) {
   record.set_socket_directory(settings.socket_directory());
-  if (record.attach_token() == 0) {
+  if (record.attach_token() == 0 || (record.is_unclaimed() && settings.attach_token() != 0)) {
     record.set_attach_token(settings.attach_token());
   }
   if (settings.has_protocol()) {

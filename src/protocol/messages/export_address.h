@@ -27,6 +27,9 @@ std::string format_nbd_tcp_uri(std::string_view export_name, std::string_view tc
 /// Returns the serial number of a volume's disk in a guest, which fits virtio's 20 bytes.
 std::string format_disk_serial(VolumeId volume_id);
 
+/// See GatewayInstructions.attachment_digest.
+std::uint64_t hash_attachment(VolumeId volume_id, std::uint32_t snapshot_id);
+
 /// Fails, leaving `record` partly changed, if the result cannot be served.
 Result<void> apply_export_settings(proto::ExportRecord& record,
                                    const proto::ExportSettings& settings);
