@@ -18,6 +18,9 @@ Result<void> validate_attach(const ChangeDraft& draft, const proto::VolumeRecord
   if (Result<void> validity = validate_holder(request.holder()); !validity) {
     return validity;
   }
+  if (Result<void> validity = check_verified(volume); !validity) {
+    return validity;
+  }
   if (volume.generation() == std::numeric_limits<Generation>::max()) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' has used its last generation",
                       volume.name());
