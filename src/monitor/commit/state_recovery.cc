@@ -17,6 +17,7 @@
 #include "placement/map_codec.h"
 #include "protocol/messages/commit_methods.h"
 #include "protocol/messages/layer_codec.h"
+#include "monitor/recovery/unconfirmed_rows.h"
 
 namespace kobalt {
 namespace {
@@ -74,6 +75,7 @@ proto::StateChange skip_counters(const ClusterState& state, ClusterMap map,
   if (state.is_finalized()) {
     if (may_be_outdated) {
       snapshot.set_alteration_sequence(snapshot.sequence());
+      mark_rows_unconfirmed(state, snapshot);
     }
     proto::CommitHistory& commits = *snapshot.mutable_commit_history();
     commits.clear_terms();
