@@ -96,9 +96,8 @@ class CopyExporter {
     if (!reply || reply->extents().empty()) {
       return reply.map(kIgnoreReply);
     }
-    const std::string path =
-        directory_ /
-        fmt::format("{}.volume-{}.server-{}", volume.name(), volume.volume_id(), server_id_);
+    const std::string path = directory_ / fmt::format("{}.volume-{}.server-{}", volume.name(),
+                                                      volume.volume_id(), server_id_);
     return create_file(path + ".raw")
         .and_then([&] { return create_file(path + ".ranges"); })
         .and_then([&] { return write_extents(path, *reply); });

@@ -86,7 +86,8 @@ Result<bool> ensure_commit_quorum(Session& session) {
 proto::AcceptLossRequest make_dry_run(const AcceptLossOptions& options) {
   proto::AcceptLossRequest request;
   request.mutable_partition_ids()->Add(options.partition_ids.begin(), options.partition_ids.end());
-  request.mutable_given_up_server_ids()->Add(options.given_up_server_ids.begin(), options.given_up_server_ids.end());
+  request.mutable_given_up_server_ids()->Add(options.given_up_server_ids.begin(),
+                                             options.given_up_server_ids.end());
   request.set_is_dry_run(true);
   return request;
 }

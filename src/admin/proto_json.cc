@@ -56,7 +56,7 @@ Json convert_to_json(const proto::SnapshotInfo& snapshot) {
           {"size_bytes", snapshot.size_bytes()},
           {"created_unix_seconds", snapshot.created_unix_seconds()},
           {"is_ready", snapshot.is_ready()},
-{"is_altered", snapshot.is_altered()},
+          {"is_altered", snapshot.is_altered()},
           {"clone_count", snapshot.clone_count()},
           {"exclusive_bytes",
            snapshot.has_exclusive_bytes() ? Json(snapshot.exclusive_bytes()) : Json()},

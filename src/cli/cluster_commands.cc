@@ -17,8 +17,8 @@ Result<void> run_accept_loss(Session& session, const GlobalOptions& global,
                  {"emptied_partition_count", reply->emptied_partition_count()},
                  {"incomplete_partition_count", reply->incomplete_partition_count()},
                  {"salvaged_partition_count", reply->salvaged_partition_count()},
-{"altered_snapshot_count", reply->altered_snapshot_count()},
-{"given_up_server_ids", reply->unreadable_server_ids()}},
+                 {"altered_snapshot_count", reply->altered_snapshot_count()},
+                 {"given_up_server_ids", reply->unreadable_server_ids()}},
                 fmt::format("{} partitions serve again. {}", reply->partition_ids_size(),
                             describe_loss(*reply)));
   return {};
@@ -40,9 +40,12 @@ void add_cluster_commands(const CommandGroup& root) {
       make_session_action(run_accept_loss, options));
   parser.add_option("PARTITION", options->partition_ids,
                     "The partitions (default: all that have lost a majority of their copies)");
-  parser.add_option("--give-up", options->given_up_server_ids,
+  parser
+      .add_option("--give-up", options->given_up_server_ids,
                   "Servers whose unreadable copies are abandoned, and never merged")
-      ->type_name("SERVER,...")->delimiter(',')->allow_extra_args(false);
+      ->type_name("SERVER,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   parser.add_flag("--confirm-data-loss", options->is_confirmed,
                   "Without this flag, the command only reports what would be lost");
 }

@@ -80,20 +80,20 @@ Result<void> run_delete_abandoned(Session& session, const GlobalOptions& global,
 
 void add_abandoned_copy_commands(const CommandGroup& group) {
   const auto options = std::make_shared<DamageOptions>();
-  CLI::App& exporter = group.add_command(
-      {"export-abandoned", "Save the copies that an accepted loss went without",
-       "kobalt damage export-abandoned 2 /root/abandoned"},
-      make_session_action(run_export_abandoned, options));
+  CLI::App& exporter =
+      group.add_command({"export-abandoned", "Save the copies that an accepted loss went without",
+                         "kobalt damage export-abandoned 2 /root/abandoned"},
+                        make_session_action(run_export_abandoned, options));
   exporter.add_option("SERVER", options->server_id, "The server's id")->required();
   exporter
       .add_option("DIRECTORY", options->output_directory,
                   "Receives a sparse image and a list of ranges per volume")
       ->required()
       ->check(CLI::ExistingDirectory);
-  CLI::App& deleter = group.add_command(
-      {"delete-abandoned", "Delete the copies that an accepted loss went without",
-       "kobalt damage delete-abandoned 2 --confirm-data-loss"},
-      make_session_action(run_delete_abandoned, options));
+  CLI::App& deleter =
+      group.add_command({"delete-abandoned", "Delete the copies that an accepted loss went without",
+                         "kobalt damage delete-abandoned 2 --confirm-data-loss"},
+                        make_session_action(run_delete_abandoned, options));
   deleter.add_option("SERVER", options->server_id, "The server's id")->required();
   deleter.add_flag("--confirm-data-loss", options->is_confirmed,
                    "Confirm that acknowledged writes may be lost");

@@ -63,7 +63,9 @@ Result<void> run_list(Session& session, const GlobalOptions& global,
               {snapshot.name(), format_size(snapshot.size_bytes()),
                fmt::format("{:%F %T} UTC",
                            fmt::gmtime(static_cast<std::time_t>(snapshot.created_unix_seconds()))),
-               fmt::format("{}{}", snapshot.is_ready() ? "ready" : "pending", snapshot.is_altered() ? ",altered" : ""), std::to_string(snapshot.clone_count()),
+               fmt::format("{}{}", snapshot.is_ready() ? "ready" : "pending",
+                           snapshot.is_altered() ? ",altered" : ""),
+               std::to_string(snapshot.clone_count()),
                snapshot.has_exclusive_bytes() ? format_size(snapshot.exclusive_bytes()) : ""});
         }
         global.is_json ? print_json(snapshots) : print_table(rows);

@@ -139,9 +139,11 @@ void Leader::edit_map(ChangeDraft& draft) {
     has_uncommitted_drop_ = true;
     return;
   }
-  membership_.update_members(draft, loss_acceptance_.is_salvaging() || state_.get_history().get_unconfirmed_count() > 0);
+  membership_.update_members(
+      draft, loss_acceptance_.is_salvaging() || state_.get_history().get_unconfirmed_count() > 0);
   disk_policy_.update_disks(draft);
-  if (loss_acceptance_.advance_salvage(draft, salvage_fence_.fence_holders(draft, loop_.get_time()))) {
+  if (loss_acceptance_.advance_salvage(draft,
+                                       salvage_fence_.fence_holders(draft, loop_.get_time()))) {
     has_uncommitted_drop_ = true;
     return;
   }
@@ -230,7 +232,8 @@ void Leader::add_deletable_copies(ServerId server_id, proto::HeartbeatReply& rep
        std::ranges::equal_range(deletable_copies_, server_id, {}, &ReplicaKey::server_id)) {
     const Epoch* leave_epoch = find_value(state_.get_retained_copies(), key);
     if (leave_epoch != nullptr && !state_.is_abandoned(key) &&
- state_.get_map().rows[key.partition_id].is_serving() && reply.copies_to_delete_size() < kMaxDeletionsPerHeartbeat) {
+        state_.get_map().rows[key.partition_id].is_serving() &&
+        reply.copies_to_delete_size() < kMaxDeletionsPerHeartbeat) {
       proto::RetainedCopy& copy = *reply.add_copies_to_delete();
       copy.set_partition_id(key.partition_id);
       copy.set_leave_epoch(*leave_epoch);

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "io/timer.h"
-#include "monitor/catalog/salvage_fence.h"
 #include "monitor/audit/event_recorder.h"
 #include "monitor/catalog/lease_table.h"
+#include "monitor/catalog/salvage_fence.h"
 #include "monitor/catalog/volume_watches.h"
 #include "monitor/commit/recovery_service.h"
 #include "monitor/commit/transaction_pipeline.h"
@@ -15,6 +15,7 @@
 #include "monitor/gateways/command_relay.h"
 #include "monitor/gateways/gateway_authorizer.h"
 #include "monitor/map_sender.h"
+#include "monitor/recovery/row_confirmation.h"
 #include "monitor/servers/disk_policy.h"
 #include "monitor/servers/loss_acceptance.h"
 #include "monitor/servers/membership_policy.h"
@@ -25,7 +26,6 @@
 #include "monitor/status/activity_table.h"
 #include "monitor/status/expiry_checks.h"
 #include "monitor/status/status_service.h"
-#include "monitor/recovery/row_confirmation.h"
 
 namespace kobalt {
 

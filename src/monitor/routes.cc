@@ -12,8 +12,8 @@
 #include "monitor/catalog/sharing.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_deletion.h"
-#include "monitor/servers/disk_listing.h"
 #include "monitor/servers/abandoned_copies.h"
+#include "monitor/servers/disk_listing.h"
 #include "monitor/servers/loss_acceptance.h"
 #include "monitor/servers/registration.h"
 #include "monitor/status/status_report.h"
@@ -190,8 +190,8 @@ void handle_renewal(Leader& leader, proto::RenewLeasesRequest request, Responder
   leader.get_status_service().get_holders().record_renewal(request);
   const auto renew = [](Leader& self, ChangeDraft& draft, const auto& queued) {
     auto reply = self.get_pipeline().is_stalled()
-               ? renew_while_stalled(self, draft, queued)
-               : renew_leases(draft, self.get_leases(), queued, self.get_time());
+                     ? renew_while_stalled(self, draft, queued)
+                     : renew_leases(draft, self.get_leases(), queued, self.get_time());
     if (reply) {
       reply->set_min_epoch(self.get_salvage_fence().record_renewal(queued));
     }
@@ -450,13 +450,13 @@ void add_admin_routes(RequestRouter& router) {
       });
   router.route_request(kAcceptLoss, handle_loss);
   router.route_update(kListAbandonedCopies, Scope::kQuery,
-                         [](Leader& leader, ChangeDraft& /*draft*/, const auto& request) {
-                           return list_abandoned_copies(leader.get_state(), request);
-                         });
+                      [](Leader& leader, ChangeDraft& /*draft*/, const auto& request) {
+                        return list_abandoned_copies(leader.get_state(), request);
+                      });
   router.route_update(kDeleteAbandonedCopies, Scope::kMap,
-                         [](Leader& /*leader*/, ChangeDraft& draft, const auto& request) {
-                           return delete_abandoned_copies(draft, request);
-                         });
+                      [](Leader& /*leader*/, ChangeDraft& draft, const auto& request) {
+                        return delete_abandoned_copies(draft, request);
+                      });
   router.route_request(
       kRecoverCluster, [](Leader& leader, const auto& request, Responder responder) {
         const AuditAuthor author = leader.get_events().make_author(responder.get_caller(), request);

@@ -154,8 +154,7 @@ void DiskController::follow_salvage_order(const proto::SalvageOrder& order) {
                                     context_.lifetime.guard([this] { --salvage_opening_count_; }));
   }
   if (order.merge_epoch() != 0 && order.merge_epoch() <= context_.view.get_epoch() &&
-      !salvage_merge_ && salvage_opening_count_ == 0 &&
-      !components_.disks.needs_registration()) {
+      !salvage_merge_ && salvage_opening_count_ == 0 && !components_.disks.needs_registration()) {
     begin_salvage_merge();
   }
 }

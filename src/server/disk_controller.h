@@ -1,9 +1,9 @@
 #pragma once
 
 #include "protocol/rpc/responder.h"
-#include "server/salvage_merge.h"
 #include "server/disk/disk_set.h"
 #include "server/disk_balancer.h"
+#include "server/salvage_merge.h"
 
 namespace kobalt {
 

@@ -46,7 +46,9 @@ def test_disk_with_other_stalled_partitions_is_not_released(start_cluster, start
             if "1 of them have no copy"
             in cluster.run_refused("cluster", "accept-loss", candidate_id)
         )
-        error = cluster.run_refused("cluster", "accept-loss", partition_id, "--give-up=1,2,3", "--confirm-data-loss")
+        error = cluster.run_refused(
+            "cluster", "accept-loss", partition_id, "--give-up=1,2,3", "--confirm-data-loss"
+        )
         assert "no server can take partition" in error
         path.with_suffix(".moved").rename(path)
         cluster.try_start_processes("server-2", "server-3")

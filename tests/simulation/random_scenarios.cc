@@ -177,7 +177,7 @@ std::vector<Scenario> list_random_scenarios() {
           {"random_snapshots", run_faults_with_snapshots},
           {"random_etcd_losses", run_etcd_losses},
           {"random_accepted_losses", run_accepted_losses},
-{"random_full_disks", run_faults_on_full_disks}};
+          {"random_full_disks", run_faults_on_full_disks}};
 }
 
 }  // namespace kobalt

@@ -39,7 +39,8 @@ WriteActions WriteMachine::handle_reply(RequestTag tag, std::optional<ErrorCode>
     return {};
   }
   KOBALT_CHECK(quorum_.get_pending()[tag.member_index]);
-  if (state_ == State::kReplicating && get_replica_set().get_epoch() < chunks_.attachment.min_epoch) {
+  if (state_ == State::kReplicating &&
+      get_replica_set().get_epoch() < chunks_.attachment.min_epoch) {
     return start_attempt(now);
   }
   if (!error_code) {

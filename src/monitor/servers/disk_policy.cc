@@ -295,7 +295,7 @@ bool DiskPolicy::are_retained_copies_unneeded(ServerId server_id) const {
     // awaited.
     const ServerSet& replicas = state_.get_map().rows[partition_id].replicas;
     if (state_.is_abandoned(copy->first) || !state_.get_map().rows[partition_id].is_serving() ||
- !replicas.has_majority(has_state(CopyState::kComplete, CopyState::kComplete)) ||
+        !replicas.has_majority(has_state(CopyState::kComplete, CopyState::kComplete)) ||
         std::ranges::any_of(replicas, has_state(CopyState::kRecovering, CopyState::kIncomplete))) {
       return false;
     }

@@ -10,8 +10,8 @@
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
-#include "protocol/messages/given_up_servers.h"
 #include "monitor/catalog/salvage_fence.h"
+#include "protocol/messages/given_up_servers.h"
 
 namespace kobalt {
 namespace {

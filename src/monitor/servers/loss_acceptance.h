@@ -10,8 +10,9 @@ namespace kobalt {
 ///
 /// The request fixes the copies to merge, and abandons the others. The row then serves no client
 /// until all are merged, in rounds of up to three. A round has two steps: the holders make their
-/// copies readable, and then merge from each other. A SalvageRecord lists the later rounds, so a new
-/// leader continues. A round waits for a server that is down, until a further request gives it up.
+/// copies readable, and then merge from each other. A SalvageRecord lists the later rounds, so a
+/// new leader continues. A round waits for a server that is down, until a further request gives it
+/// up.
 class LossAcceptance {
  public:
   /// The references outlive this object. `first_step_id` is random.

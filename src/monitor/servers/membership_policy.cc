@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <string_view>
 
-#include "monitor/servers/abandoned_copies.h"
 #include "base/map_lookup.h"
 #include "base/units.h"
+#include "monitor/servers/abandoned_copies.h"
 #include "monitor/servers/registration.h"
 
 namespace kobalt {

@@ -142,7 +142,7 @@ std::vector<PartitionId> PlanCache::select_copies_to_vacate(ServerId server_id) 
 
 PlanConstraints PlanCache::build_constraints(const Inputs& inputs) const {
   PlanConstraints constraints{.non_receiving_servers = inputs.non_receiving_servers,
- .blocked_replicas = state_.get_abandoned_copies(),
+                              .blocked_replicas = state_.get_abandoned_copies(),
                               .replica_limits = compute_replica_limits()};
   for (const auto& [server_id, revision] : inputs.vacating_servers) {
     const ServerView& view = tracker_.get_view(server_id);

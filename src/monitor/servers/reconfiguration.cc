@@ -294,7 +294,8 @@ void Reconfiguration::begin_move(PartitionId partition_id, const ServerSet& targ
   const ServerSet& replicas = map_.rows[partition_id].replicas;
   const auto is_usable = [&](ServerId server_id) {
     return !is_lost(server_id, partition_id) &&
-           (replicas.contains(server_id) || (tracker_.is_up(server_id) && !state_.get_servers().at(server_id).needs_inventory()));
+           (replicas.contains(server_id) ||
+            (tracker_.is_up(server_id) && !state_.get_servers().at(server_id).needs_inventory()));
   };
   const std::size_t min_target_size = std::min<std::size_t>(kReplicaCount, replicas.size() + 1);
   if (target.size() < min_target_size || !std::ranges::all_of(target, is_usable) ||
@@ -331,7 +332,7 @@ void Reconfiguration::add_second_replicas(const std::vector<PartitionId>& partit
     std::pair<double, ServerId> largest_room;
     for (const auto& [server_id, room_bytes] : room_bytes_by_server) {
       if (map_.servers.at(server_id).host != map_.servers.at(holder_id).host &&
- !state_.is_abandoned({server_id, partition_id})) {
+          !state_.is_abandoned({server_id, partition_id})) {
         const double incoming_bytes = (incoming_move_counts_[server_id] + 1) * copy_bytes;
         largest_room = std::max(largest_room, {room_bytes - incoming_bytes, server_id});
       }
@@ -365,7 +366,8 @@ std::vector<ReplicaKey> Reconfiguration::select_deletable_copies() const {
                return tracker_.get_copy_state(server_id, key.partition_id) > CopyState::kFailed;
              });
     };
-    if (tracker_.is_up(copy.server_id) && !state_.is_abandoned(copy) && map_.rows[copy.partition_id].is_serving() &&
+    if (tracker_.is_up(copy.server_id) && !state_.is_abandoned(copy) &&
+        map_.rows[copy.partition_id].is_serving() &&
         (tracker_.is_fully_replicated(copy.partition_id) || may_delete_early())) {
       copies.push_back(copy);
     }

@@ -38,7 +38,9 @@ std::vector<std::vector<ServerId>> list_retaining_servers(const ClusterState& st
   absl::btree_multimap<Epoch, ReplicaKey, std::greater<>> copies;
   for (const auto& [copy, leave_epoch] : state.get_retained_copies()) {
     // A copy that left before the end of the last salvage was merged or abandoned then.
-    if ((!state.is_abandoned(copy) && leave_epoch > state.get_map().rows[copy.partition_id].forced_epoch) || is_mutated("salvage_merges_abandoned_copy")) {
+    if ((!state.is_abandoned(copy) &&
+         leave_epoch > state.get_map().rows[copy.partition_id].forced_epoch) ||
+        is_mutated("salvage_merges_abandoned_copy")) {
       copies.emplace(leave_epoch, copy);
     }
   }

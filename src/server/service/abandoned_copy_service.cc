@@ -1,8 +1,8 @@
 #include "server/service/abandoned_copy_service.h"
 
 #include "protocol/messages/layer_codec.h"
-#include "server/repair/chunk_buckets.h"
 #include "protocol/messages/scrub_methods.h"
+#include "server/repair/chunk_buckets.h"
 #include "server/repair/chunk_merge.h"
 
 namespace kobalt {
@@ -77,8 +77,8 @@ void read_blocks(const ReplicaContext& context, const proto::ReadAbandonedBlocks
     return;
   }
   if (*store == nullptr || request.first_block() > kBlocksPerChunk - kAbandonedBlocksPerRequest) {
-    responder.send_error({ErrorCode::kInvalidArgument,
-                          "the copy was deleted, or first_block is outside the chunk"});
+    responder.send_error(
+        {ErrorCode::kInvalidArgument, "the copy was deleted, or first_block is outside the chunk"});
     return;
   }
   (*store)->read_fragment(

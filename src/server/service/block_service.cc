@@ -63,7 +63,8 @@ void BlockService::store_blocks(Message message, Responder responder) {
     responder.send_error(partition_id.error());
     return;
   }
-  if (!context_.partitions.has_copy(*partition_id) || !context_.get_row(*partition_id).is_serving()) {
+  if (!context_.partitions.has_copy(*partition_id) ||
+      !context_.get_row(*partition_id).is_serving()) {
     responder.send_error(make_recovering_error());
     return;
   }
