@@ -10,8 +10,9 @@ import crc32c
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, wait_until
 from disk_faults import flip_bits
-from format_fixture import CLUSTER_OPTIONS as FIXTURE_OPTIONS
 from test_format_fixtures import load_first_release
+from test_unsupported_release import previous_cluster  # noqa: F401
+from test_upgrade import CURRENT, previous, restart_as  # noqa: F401
 from verified_load import connect_nbd, get_errno, read_range, write_range
 
 CLUSTER_OPTIONS = {"servers": 3, "disks": 1, "disk_size": "64M", "partitions": 64}
@@ -100,8 +101,8 @@ def test_power_loss_does_not_revert_a_block_to_a_version_with_the_same_checksum(
     check_replica_has_block(cluster, handle, "server-1", block)
 
 
-def test_scrub_repairs_and_keeps_the_wrong_block_of_the_first_release(start_cluster, tmp_path):
-    cluster = start_cluster(**FIXTURE_OPTIONS)
+def test_scrub_repairs_and_keeps_the_wrong_block_of_the_first_release(previous_cluster, tmp_path):  # noqa: F811
+    cluster = previous_cluster
     load_first_release(cluster)
     cluster.start_processes()
     cluster.check_replicas_identical()
@@ -113,9 +114,12 @@ def test_scrub_repairs_and_keeps_the_wrong_block_of_the_first_release(start_clus
         BLOCK_BYTES, "little"
     )
     replace_block(cluster, "server-2", block, wrong_block)
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, *cluster.get_names("monitor", "server"))
+    cluster.wait_until_healthy()
 
     scrub = cluster.query_json("scrub", "--wait")
-    assert (scrub["mismatched_blocks"], scrub["uncompared_blocks"]) == (1, 0)
+    assert (scrub["mismatched_blocks"], scrub["uncompared_blocks"]) == (1, 0), scrub
     damage_other_replicas(cluster, "server-2", block)
     assert cluster.export_contents("base")[offset_bytes:][:BLOCK_BYTES] == block
 

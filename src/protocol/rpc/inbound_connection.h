@@ -52,8 +52,6 @@ class InboundConnection final : public std::enable_shared_from_this<InboundConne
 
   [[nodiscard]] const Caller& get_caller() const override { return caller_; }
   [[nodiscard]] bool is_closed() const override { return !stream_; }
-  /// Until then, the caller is neither authenticated nor negotiated.
-  [[nodiscard]] bool has_received_request() const { return has_received_request_; }
   void finish_request(const ReceivedRequest& request, FrameType type, std::uint16_t code,
                       Message reply) override;
 
