@@ -21,6 +21,7 @@ struct Caller {
   /// Unique within the RpcServer.
   std::uint64_t connection_id = 0;
   /// Deprecated in favor of `version`.
+  // NOLINTNEXTLINE(readability-identifier-naming)
   static constexpr ClusterVersion release = kCurrentVersion;
 };
 

@@ -7,7 +7,6 @@
 namespace kobalt {
 namespace {
 
-using testing::HasSubstr;
 using testing::IsEmpty;
 
 class SnapshotGroupsTest : public CatalogFixture {
