@@ -8,6 +8,7 @@
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/catalog/trash.h"
+#include "monitor/servers/orphaned_copies.h"
 #include "monitor/servers/reconfiguration.h"
 #include "monitor/servers/registration.h"
 #include "monitor/status/scrub_status.h"
@@ -107,7 +108,7 @@ void Leader::run_policies(ChangeDraft& draft) {
   status_.update_reachability();
   // Plans in the background while the epoch is not due yet.
   plans_.get_assignment();
-  if (pipeline_.is_epoch_due()) {
+  if (!record_orphaned_copies(draft, tracker_) && pipeline_.is_epoch_due()) {
     edit_map(draft);
   }
   // A commit relies on what its servers have stored, so a disk that loses that must fail its check.

@@ -71,9 +71,10 @@ void MembershipPolicy::update_members(ChangeDraft& draft, bool is_salvaging) {
       // The confirmation does not cover the writes that the server acknowledges from now on.
       draft.edit_record(server_id).set_is_data_loss_confirmed(false);
     }
-    const bool has_abandoned_copy = !list_abandoned_partitions(state, server_id).empty() &&
-                                    tracker_.get_view(server_id).liveness != Liveness::kDown;
-    if (is_removing && !is_salvaging && !has_abandoned_copy &&
+    const bool has_unmerged_copy = (!record.unsalvaged_partition_ids().empty() ||
+                                    !list_abandoned_partitions(state, server_id).empty()) &&
+                                   tracker_.get_view(server_id).liveness != Liveness::kDown;
+    if (is_removing && !is_salvaging && !has_unmerged_copy &&
         state.get_partition_count(server_id) == 0) {
       spdlog::info("server {} leaves the map", server_id);
       draft.edit_record(server_id).set_is_removed(true);

@@ -76,6 +76,12 @@ std::vector<std::string> list_server_problems(const StatusInputs& inputs) {
   std::vector<std::string> problems;
   for (const auto& [server_id, entry] : inputs.state.get_map().servers) {
     const ServerView& view = inputs.tracker.get_view(server_id);
+    if (const int count = inputs.state.get_servers().at(server_id).unsalvaged_partition_ids_size();
+        count > 0) {
+      problems.push_back(
+          fmt::format("server {} has {} copies that `kobalt cluster accept-loss` has yet to merge",
+                      server_id, count));
+    }
     if (view.liveness == Liveness::kDown) {
       problems.push_back(describe_outage(inputs, server_id));
       continue;
