@@ -42,6 +42,7 @@ LIST_VOLUMES, ATTACH_VOLUME, DETACH_VOLUME, RENEW_LEASES = 122, 124, 125, 126
 JOIN_VOLUME, LEAVE_VOLUME, WATCH_VOLUME, OPEN_EXPORT = 127, 128, 129, 130
 CLOSE_EXPORT, POLL_GATEWAY, LIST_SNAPSHOTS, AWAIT_SNAPSHOT_GROUP = 131, 133, 164, 178
 REPORT_MACHINE, REPORT_LINKS, PERMIT_ATTACH, END_SNAPSHOT_ACCESS = 114, 182, 195, 196
+OPEN_SNAPSHOT, CLOSE_SNAPSHOT, LIST_ATTACHMENTS, REPORT_SNAPSHOT_WAIT = 137, 138, 139, 149
 ATTACH_FORCE, ATTACH_HANDOVER = 1, 3
 # The XXH3-64 of NEW_BLOCK.
 NEW_BLOCK_HASH = 0xA693900D94A3D3D6
@@ -213,6 +214,10 @@ def test_each_request_is_refused_for_foreign_and_former_volumes(cluster):
         (LIST_VOLUMES, {}),
         (LIST_VOLUMES, {1: "gateway-2"}),
         (POLL_GATEWAY, {1: {1: "gateway-2"}}),
+        (OPEN_SNAPSHOT, {1: {1: "gateway-2"}}),
+        (CLOSE_SNAPSHOT, {1: {1: "gateway-2"}}),
+        (LIST_ATTACHMENTS, {1: {1: "gateway-2"}}),
+        (REPORT_SNAPSHOT_WAIT, {3: "gateway-2"}),
         (REPORT_LINKS, {1: 1}),
         (REPORT_LINKS, {2: "gateway-2"}),
         (END_SNAPSHOT_ACCESS, {1: "foreign@first", 2: "gateway-2"}),
