@@ -66,7 +66,9 @@ struct AttachedImport {
               .and_then([&] { return check_base(snapshots); })
               .and_then([&] { return can_import_atomically(session); })
               .and_then([&](bool is_atomic) {
-                return is_atomic ? write_changes().and_then([&] { return commit_changes(snapshots); }) : import_in_place();
+                return is_atomic
+                           ? write_changes().and_then([&] { return commit_changes(snapshots); })
+                           : import_in_place();
               });
         });
   }

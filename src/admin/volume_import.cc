@@ -133,7 +133,10 @@ class Importer {
         session_.make_request<proto::AttachVolumeRequest>(*reference),
         [&](Volume& volume, const proto::VolumeInfo& info) {
           return fill(volume, info)
-              .and_then([&] { return is_atomic_ ? commit_import(session_, *reference, volume).map(kIgnoreReply) : Result<void>(); })
+              .and_then([&] {
+                return is_atomic_ ? commit_import(session_, *reference, volume).map(kIgnoreReply)
+                                  : Result<void>();
+              })
               .map([&] { is_committed = true; });
         });
     if (is_committed) {
