@@ -2,11 +2,10 @@
 
 import nbd
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES
-from gateway_support import SECOND_GATEWAY, choose_tcp_address
+from gateway_support import choose_tcp_address
 from known_bug import (
     SMALL_CLUSTER,
     check_symptom_absent,
-    create_written_volume,
     mark_known_bug,
     poll_until,
     wait_for_request,
@@ -28,17 +27,6 @@ def test_zeros_before_a_disconnect_are_written_after_the_close(start_cluster):
     reader = connect_nbd(uri)
     is_zeroed = poll_until(lambda: not any(read_range(reader, last_offset, BLOCK_BYTES)))
     check_symptom_absent(is_zeroed, "the last block keeps its data")
-
-
-@mark_known_bug("PROMISE-48", is_strict=False)
-def test_flush_of_a_fenced_holder_fails(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER, gateways=2)
-    handle = create_written_volume(cluster, CHUNK_BYTES)
-    cluster.pause_processes("gateway-1")
-    cluster.attach_volume("disk", "--force", *SECOND_GATEWAY)
-    cluster.kill_processes("monitor-1")
-    cluster.resume_processes("gateway-1")
-    check_symptom_absent(wait_for_request(handle, handle.aio_flush()) != "ok", "the flush succeeds")
 
 
 @mark_known_bug("PROMISE-52", is_strict=False)

@@ -41,25 +41,6 @@ def fill_cluster(cluster):
     assert outcome == "ENOSPC"
 
 
-@mark_known_bug("PROMISE-4")
-def test_write_to_an_allocated_extent_does_not_fail_with_enospc(cluster):
-    size_bytes = 8 * CHUNK_BYTES
-    handle = create_written_volume(cluster, size_bytes, written_bytes=CHUNK_BYTES)
-    cluster.run_kobalt("snapshot", "create", "disk@base")
-    fill_cluster(cluster)
-    extents = []
-    handle.block_status(
-        size_bytes, 0, lambda _context, _offset, entries, _error: extents.extend(entries)
-    )
-    is_allocated = not any(extents[1::2])
-    for offset in range(0, size_bytes, MIB):
-        cookie = start_write(handle, offset, NEW_BLOCK * (MIB // BLOCK_BYTES))
-        has_no_space = wait_for_request(handle, cookie, TIMEOUT_SECONDS) == "ENOSPC"
-        check_symptom_absent(
-            not (is_allocated and has_no_space), f"ENOSPC at the allocated offset={offset}"
-        )
-
-
 @mark_known_bug("HANG-18")
 def test_discards_of_parts_of_shared_blocks_succeed_beyond_their_reserve(cluster):
     handle = create_written_volume(cluster, CHUNK_BYTES, written_bytes=CHUNK_BYTES)

@@ -29,6 +29,10 @@ class SharedVolume final : public Volume {
   /// That of the present attachment, or else the latest one known.
   [[nodiscard]] Generation get_generation() const override;
   [[nodiscard]] bool is_fenced() const override;
+  /// A migration's standby is no holder, and its read would request a handover.
+  [[nodiscard]] bool may_be_fenced() const override {
+    return attachment_ ? attachment_->may_be_fenced() || is_fence_unresolved() : !is_shared();
+  }
   [[nodiscard]] bool has_other_writer_since(Generation generation) const override {
     return (is_writer() ? volume_.previous_writer_generation() : volume_.writer_generation()) >
            generation;

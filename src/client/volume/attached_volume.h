@@ -30,6 +30,9 @@ class AttachedVolume final : public Volume {
     return attachment_.get_state().generation;
   }
   [[nodiscard]] bool is_fenced() const override { return attachment_.get_state().is_fenced; }
+  [[nodiscard]] bool may_be_fenced() const override {
+    return !is_read_only() && !attachment_.get_state().has_lease(attachment_.get_loop().get_time());
+  }
   [[nodiscard]] bool is_fenced_without_lease() const {
     return attachment_.is_fenced_without_lease();
   }

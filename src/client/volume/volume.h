@@ -64,6 +64,8 @@ class Volume {
   /// fenced by its deletion.
   [[nodiscard]] virtual bool is_read_only() const { return get_generation() == 0; }
   [[nodiscard]] virtual bool is_fenced() const = 0;
+  /// Whether a forced attach may have succeeded although is_fenced is false. A read finds out.
+  [[nodiscard]] virtual bool may_be_fenced() const { return false; }
   /// Whether another client became the writer after `generation`, even if it no longer is.
   [[nodiscard]] virtual bool has_other_writer_since(Generation /*generation*/) const {
     return false;

@@ -103,6 +103,9 @@ void Executor::finish_operation(OperationIterator operation, Result<GuestReply> 
     orphans_.erase(operation);
     start_held_operations();
   } else if (reply || !retains_failures_) {
+    if (reply && request.action != BlockAction::kCheckFence) {
+      last_offset_bytes_ = request.offset_bytes;
+    }
     operation->payload = {};
     free_operations_.splice(free_operations_.begin(), running_operations_, operation);
     source->handle_completion(request, std::move(reply));
@@ -130,6 +133,15 @@ void Executor::start_operation(OperationIterator operation) {
     if (request.action == BlockAction::kRead) {
       volume_.read_data(request.offset_bytes, request.size_bytes,
                         make_completion<Buffer>(operation));
+    } else if (request.action == BlockAction::kCheckFence) {
+      volume_.read_data(last_offset_bytes_ - last_offset_bytes_ % kBlockBytes, kSectorBytes,
+                        [this, operation](const Result<Buffer>& data) {
+                          if (data || data.error().code == ErrorCode::kCorrupted) {
+                            finish_operation(operation, {});
+                          } else {
+                            finish_operation(operation, forward_error(data));
+                          }
+                        });
     } else if (request.action == BlockAction::kGetAllocation) {
       volume_.get_allocation(request.offset_bytes, request.size_bytes,
                              make_completion<std::vector<AllocationExtent>>(operation));

@@ -22,6 +22,8 @@ enum class BlockAction : std::uint8_t {
   /// Stores zeros as data.
   kWriteZeros,
   kGetAllocation,
+  /// Fails if the volume is fenced. It has no range.
+  kCheckFence,
 };
 
 /// What a request of any protocol asks of a volume.
@@ -34,7 +36,8 @@ struct GuestRequest {
   std::uint64_t source_tag = 0;
 
   [[nodiscard]] bool is_mutation() const {
-    return action != BlockAction::kRead && action != BlockAction::kGetAllocation;
+    return action != BlockAction::kRead && action != BlockAction::kGetAllocation &&
+           action != BlockAction::kCheckFence;
   }
   /// Returns the memory to charge for the request.
   [[nodiscard]] std::size_t get_cost_bytes() const;
@@ -130,6 +133,8 @@ class Executor {
   OperationList orphans_;
   /// Recycled list nodes, so that a request allocates nothing here.
   OperationList free_operations_;
+  /// Of the last successful request. Its partition is the likeliest to have a quorum.
+  std::uint64_t last_offset_bytes_ = 0;
   bool retains_failures_ = false;
 };
 

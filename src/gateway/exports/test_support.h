@@ -20,6 +20,7 @@ class MemoryVolume final : public Volume {
   [[nodiscard]] std::uint64_t get_size_bytes() const override { return contents.size(); }
   [[nodiscard]] Generation get_generation() const override { return 1; }
   [[nodiscard]] bool is_fenced() const override { return failure == ErrorCode::kFenced; }
+  [[nodiscard]] bool may_be_fenced() const override { return !has_lease; }
 
   void read_data(std::uint64_t offset_bytes, std::uint32_t size_bytes,
                  Callback<Buffer> callback) override {
@@ -62,6 +63,7 @@ class MemoryVolume final : public Volume {
   std::string contents;
   std::deque<Task> pending_operations;
   std::optional<ErrorCode> failure;
+  bool has_lease = true;
   int discard_count = 0;
 
  private:

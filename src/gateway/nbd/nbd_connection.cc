@@ -50,7 +50,8 @@ void Connection::start_handshake() {
 
 void Connection::resume_session(const proto::NbdSession& session) {
   description_.size_bytes = session.size_bytes();
-  features_ = {session.has_structured_replies(), session.has_allocation_context()};
+  features_ = {session.has_structured_replies(), session.has_allocation_context(),
+               session.has_thin_context()};
   stream_->send_bytes(to_byte_span(session.output()));
   writer_.set_prefix_bytes(session.reply_prefix_bytes());
   expect_request_header();
@@ -81,6 +82,7 @@ std::optional<proto::NbdSession> Connection::save_session() const {
   session.set_size_bytes(description_.size_bytes);
   session.set_has_structured_replies(features_.has_structured_replies);
   session.set_has_allocation_context(features_.has_allocation_context);
+  session.set_has_thin_context(features_.has_thin_context);
   session.set_repeated_request_count(repeated_request_count_);
   session.set_write_generation(has_repeated_requests() ? repeated_write_generation_
                                                        : kUnstartedGeneration);
@@ -326,7 +328,7 @@ void Connection::dispatch_request() {
   if (is_repeated && block_request.is_mutation() && are_repeated_writes_stale()) {
     error = {ErrorValue::kIoError, "another gateway wrote to the volume during this write"};
   }
-  if (!error && request_.command != Command::kFlush) {
+  if (!error && (request_.command != Command::kFlush || executor_.get_volume().may_be_fenced())) {
     if (!std::exchange(has_polled_, true)) {
       owner_.abandon_closed_connections(*this);
     }

@@ -164,7 +164,7 @@ void Handshake::handle_meta_context(ByteReader reader) {
   const bool is_selection = option_ == Option::kSetMetaContext;
   if (is_selection) {
     // A selection replaces the previous one even if it fails.
-    features_.has_allocation_context = false;
+    features_.has_allocation_context = features_.has_thin_context = false;
     if (!features_.has_structured_replies) {
       send_reply(OptionReply::kErrorInvalid, {}, "metadata contexts require structured replies");
       return;
@@ -173,9 +173,11 @@ void Handshake::handle_meta_context(ByteReader reader) {
   const std::string_view name = read_string(reader);
   const auto query_count = read_field<std::uint32_t>(reader);
   bool is_matched = !is_selection && query_count == 0;
+  bool is_thin_matched = is_matched;
   for (std::uint32_t index = 0; index < query_count && !reader.has_failed(); ++index) {
     const std::string_view query = read_string(reader);
     is_matched |= query == kAllocationContext || (!is_selection && query == kBaseNamespace);
+    is_thin_matched |= query == kThinContext || (!is_selection && query == kKobaltNamespace);
   }
   if (!check_syntax(reader) || !check_export_name(name)) {
     return;
@@ -184,6 +186,11 @@ void Handshake::handle_meta_context(ByteReader reader) {
     features_.has_allocation_context |= is_selection;
     const std::uint32_t context_id = is_selection ? kAllocationContextId : 0;
     send_reply(OptionReply::kMetaContext, encode_fields(context_id), kAllocationContext);
+  }
+  if (is_thin_matched) {
+    features_.has_thin_context |= is_selection;
+    const std::uint32_t context_id = is_selection ? kThinContextId : 0;
+    send_reply(OptionReply::kMetaContext, encode_fields(context_id), kThinContext);
   }
   send_reply(OptionReply::kAck);
 }

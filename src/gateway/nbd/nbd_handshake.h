@@ -26,6 +26,7 @@ struct ExportDescription {
 struct SessionFeatures {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  bool has_thin_context = false;
 };
 
 /// The server's side of the fixed newstyle handshake, for one export.

@@ -59,6 +59,11 @@ inline constexpr std::string_view kBaseNamespace = "base:";
 inline constexpr std::string_view kAllocationContext = "base:allocation";
 /// Chosen by the server.
 inline constexpr std::uint32_t kAllocationContextId = 1;
+inline constexpr std::string_view kThinContext = "kobalt:thin";
+inline constexpr std::string_view kKobaltNamespace = "kobalt:";
+inline constexpr std::uint32_t kThinContextId = 2;
+/// In kThinContext: a write may need new space, even if the extent is allocated.
+inline constexpr std::uint32_t kStateThin = 1;
 inline constexpr std::uint32_t kStateHole = 1U << 0;
 inline constexpr std::uint32_t kStateZero = 1U << 1;
 

@@ -20,7 +20,8 @@ bool ReplyWriter::send_prefix_byte() {
   const auto prefix = features_.has_structured_replies
                           ? encode_fields(kStructuredReplyMagic, kReplyDone)
                           : encode_fields(kSimpleReplyMagic, std::uint16_t{0});
-  if (prefix_bytes_ >= prefix.size()) {
+  // The last byte differs in a chunk that is not final.
+  if (prefix_bytes_ >= prefix.size() - (features_.has_thin_context ? 1 : 0)) {
     return false;
   }
   stream_.send_bytes(ByteSpan(prefix).subspan(prefix_bytes_++, 1));
@@ -76,6 +77,20 @@ void ReplyWriter::send_block_status(const Request& request,
                                     std::span<const AllocationExtent> extents) {
   const std::size_t extent_count =
       std::min(extents.size(), request.has_flag(kCommandRequestOne) ? 1 : kMaxExtentCount);
+  if (features_.has_thin_context) {
+    std::uint32_t size_bytes = 0;
+    for (const AllocationExtent& extent : extents.first(extent_count)) {
+      size_bytes += static_cast<std::uint32_t>(extent.size_bytes);
+    }
+    const auto payload = encode_fields(kThinContextId, size_bytes, kStateThin);
+    const std::uint16_t flags = features_.has_allocation_context ? 0 : kReplyDone;
+    send_header(encode_fields(kStructuredReplyMagic, flags, ChunkType::kBlockStatus, request.cookie,
+                              static_cast<std::uint32_t>(payload.size())));
+    stream_.send_bytes(payload);
+    if (flags == kReplyDone) {
+      return;
+    }
+  }
   send_chunk_header(request, ChunkType::kBlockStatus, extent_count * kExtentDescriptorBytes,
                     kAllocationContextId);
   for (const AllocationExtent& extent : extents.first(extent_count)) {

@@ -10,6 +10,7 @@
 namespace kobalt::nbd {
 
 /// Sends the replies of the transmission phase, each as one simple reply or one final chunk.
+/// Only a block status with two contexts has two chunks.
 class ReplyWriter {
  public:
   /// The references outlive this object.

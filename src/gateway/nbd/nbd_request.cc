@@ -19,7 +19,7 @@ std::optional<std::uint16_t> get_permitted_flags(Command command, SessionFeature
     case Command::kWriteZeroes:
       return kCommandFua | kCommandNoHole | kCommandFastZero;
     case Command::kBlockStatus:
-      if (features.has_allocation_context) {
+      if (features.has_allocation_context || features.has_thin_context) {
         return kCommandFua | kCommandRequestOne;
       }
       return std::nullopt;
@@ -36,6 +36,8 @@ BlockAction get_action(const Request& request) {
       return BlockAction::kWrite;
     case Command::kBlockStatus:
       return BlockAction::kGetAllocation;
+    case Command::kFlush:
+      return BlockAction::kCheckFence;
     default:
       return request.has_flag(kCommandNoHole) ? BlockAction::kWriteZeros : BlockAction::kDiscard;
   }

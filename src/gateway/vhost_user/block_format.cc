@@ -99,7 +99,10 @@ BlockCommand decode_command(const DescriptorChain& chain, const GuestMemory& mem
                                 chain.readable_bytes - kBlockHeaderBytes);
     case VIRTIO_BLK_T_FLUSH:
       // Every completed write is durable already.
-      return volume.is_fenced() ? kFailedCommand : BlockCommand();
+      if (volume.is_fenced()) {
+        return kFailedCommand;
+      }
+      return volume.may_be_fenced() ? BlockCommand{BlockAction::kCheckFence} : BlockCommand();
     case VIRTIO_BLK_T_GET_ID:
       return write_serial(chain, memory, identity.serial);
     case VIRTIO_BLK_T_DISCARD:

@@ -69,7 +69,8 @@ Result<bool> RequestRunner::take_request() {
     request.completed_bytes = 0;
     request.command = decode_command(request.chain, context_.memory, context_.executor.get_volume(),
                                      context_.identity);
-    if (request.command.action == BlockAction::kRead) {
+    if (request.command.action == BlockAction::kRead ||
+        request.command.action == BlockAction::kCheckFence) {
       waiting_indexes_.push_back(index);
     } else if (request.command.action) {
       request.write_id = context_.write_order.add_write(

@@ -310,6 +310,17 @@ TEST_P(VhostUserServerTest, AnswersFailedMessagesAndContinues) {
   EXPECT_EQ(server.get_connection_count(), 1U);
 }
 
+TEST_P(VhostUserServerTest, FlushWithoutALeaseChecksForAFence) {
+  volume.has_lease = false;
+  submit_request(0, VIRTIO_BLK_T_FLUSH, 0);
+  complete_requests();
+  EXPECT_EQ(get_status(0), VIRTIO_BLK_S_OK);
+  submit_request(1, VIRTIO_BLK_T_FLUSH, 0);
+  volume.failure = ErrorCode::kFenced;
+  complete_requests();
+  EXPECT_EQ(get_status(1), VIRTIO_BLK_S_IOERR);
+}
+
 TEST_P(VhostUserServerTest, SecondDeviceOnQemusConnectionGetsTheSameProtocolFeatures) {
   guest.connect_to(server);
   guest.send_request(RequestType::kGetProtocolFeatures, "");
