@@ -67,7 +67,7 @@ def test_handshake_describes_the_export(uri):
     names, contexts = [], []
     handle.opt_list(lambda name, _description: names.append(name))
     handle.opt_list_meta_context(contexts.append)
-    assert (names, contexts) == (["disk"], [nbd.CONTEXT_BASE_ALLOCATION])
+    assert (names, contexts) == (["disk"], [nbd.CONTEXT_BASE_ALLOCATION, "kobalt:thin"])
 
     handle.set_export_name("other")
     handle.opt_go()
