@@ -50,6 +50,22 @@ class AccessChecker {
     check_clients();
   }
 
+  /// The client stays idle, so the gateway's new runtime directory has no record of it.
+  void detach_after_losing_records() {
+    GatewayNode& node = fleet_.get_nodes().front();
+    const auto attach = [&](proto::AttachMode mode) {
+      return fleet_.run_command(node, fleet_.make_attach(mode, false));
+    };
+    CheckedClient client{HypervisorFleet::start_client(node, attach(proto::ATTACH_FORCE))};
+    require_condition(try_write(client), "a client can use the address of a forced attach");
+    node.crash_process();
+    node.delete_runtime_directory();
+    fleet_.start_gateway(node);
+    fleet_.run_command(node, fleet_.make_detach());
+    require_condition(!attach(proto::ATTACH_EXCLUSIVE).empty(), "the volume is attached again");
+    require_condition(!try_write(client), "a client whose record was lost reaches nothing");
+  }
+
  private:
   enum class ClientKind : std::uint8_t {
     kVisible,
@@ -233,6 +249,7 @@ void reconnect_stale_clients(Scheduler& scheduler) {
   for (int step = 0; step < 60; ++step) {
     checker.run_step();
   }
+  checker.detach_after_losing_records();
 }
 
 void start_gateway_under_used_name(Scheduler& scheduler) {

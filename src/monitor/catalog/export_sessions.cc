@@ -153,8 +153,7 @@ void end_export_sessions(proto::VolumeRecord& volume) {
   }
   records.erase(std::remove_if(records.begin(), records.end(), is_redundant), records.end());
   // While a member remains, its guest needs the token. See select_socket_path.
-  if (volume.holder().empty() && ((has_running_process && !is_mutated("token_kept_by_detach")) ||
-                                  records.size() > kMaxEndedRecordCount)) {
+  if (volume.holder().empty() && (has_running_process || records.size() > kMaxEndedRecordCount)) {
     discard_access_token(volume);
   }
 }
