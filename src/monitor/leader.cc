@@ -8,6 +8,7 @@
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/catalog/trash.h"
+#include "monitor/servers/orphaned_copies.h"
 #include "monitor/servers/reconfiguration.h"
 #include "monitor/servers/registration.h"
 #include "monitor/status/scrub_status.h"
@@ -45,7 +46,7 @@ Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, 
       map_sender_(loop_, state_.get_history()),
       distributor_(context, state_, tracker_),
       quorum_(loop_, state_, std::move(content.recent_changes)),
-      pipeline_(loop_, {log, quorum_, archiver_}, state_, options_.epoch_interval,
+      pipeline_(loop_, {log, quorum_}, state_, options_.epoch_interval,
                 [this] { handle_commit(); }),
       recovery_(loop_, state_, quorum_, pipeline_, std::move(restart_handler)),
       status_(context, store_context,
@@ -58,9 +59,6 @@ Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, 
       last_round_(log.get_term() << 32),
       first_outage_token_(loop_.generate_random()),
       tick_timer_(loop_) {
-  if (!state_.is_finalized()) {
-    archiver_.emplace(context, state_, tracker_, store_context.get_keepalive_interval());
-  }
   handle_tick();
 }
 
@@ -77,9 +75,6 @@ void Leader::handle_tick() {
   if (quorum_.is_reachable() && !pipeline_.is_marked_stale()) {
     trash_time_ += tracker_.get_running_time() - previous_time;
   }
-  if (archiver_ && !pipeline_.is_marked_stale()) {
-    archiver_->update_holders();
-  }
   pipeline_.submit_policy([this](ChangeDraft& draft) { run_policies(draft); });
 }
 
@@ -95,6 +90,9 @@ void Leader::handle_commit() {
 
 void Leader::run_policies(ChangeDraft& draft) {
   draft.set_author(events_.make_cluster_author());
+  if (!draft.has_edits()) {
+    record_superseding_servers(draft, tracker_);
+  }
   purge_expired_volumes(draft, leases_, get_trash_time());
   snapshot_groups_.advance_groups(draft, leases_, loop_.get_time());
   for (const auto& [server_id, entry] : state_.get_map().servers) {
@@ -110,7 +108,7 @@ void Leader::run_policies(ChangeDraft& draft) {
   status_.update_reachability();
   // Plans in the background while the epoch is not due yet.
   plans_.get_assignment();
-  if (!loss_acceptance_.record_orphaned_copies(draft) && pipeline_.is_epoch_due()) {
+  if (!record_orphaned_copies(draft, tracker_) && pipeline_.is_epoch_due()) {
     edit_map(draft);
   }
   // A commit relies on what its servers have stored, so a disk that loses that must fail its check.
@@ -139,7 +137,8 @@ void Leader::save_all_positions(ChangeDraft& draft) {
 void Leader::edit_map(ChangeDraft& draft) {
   membership_.update_members(draft, loss_acceptance_.is_salvaging());
   disk_policy_.update_disks(draft);
-  if (loss_acceptance_.advance_salvage(draft)) {
+  if (loss_acceptance_.advance_salvage(draft,
+                                       salvage_fence_.fence_holders(draft, loop_.get_time()))) {
     has_uncommitted_drop_ = true;
     return;
   }
@@ -168,7 +167,7 @@ void Leader::edit_map(ChangeDraft& draft) {
 }
 
 Result<proto::HeartbeatReply> Leader::handle_heartbeat(proto::HeartbeatRequest request,
-                                                       Release release) {
+                                                       ClusterVersion version) {
   const Result<ServerId> server_id = parse_server_id(request.server_id());
   if (!server_id) {
     return forward_error(server_id);
@@ -190,7 +189,7 @@ Result<proto::HeartbeatReply> Leader::handle_heartbeat(proto::HeartbeatRequest r
     return forward_error(validity);
   }
   if (const Result<void> supported =
-          check_server_release(pipeline_.is_schema_raised(), release, ErrorCode::kConflict);
+          check_server_version(pipeline_.get_logged_version(), version, ErrorCode::kConflict);
       !supported) {
     return forward_error(supported);
   }
@@ -201,7 +200,7 @@ Result<proto::HeartbeatReply> Leader::handle_heartbeat(proto::HeartbeatRequest r
                                 ? request.epoch()
                                 : state_.get_map().epoch;
   const bool is_behind = known_epoch < state_.get_map().epoch ||
-                         (state_.is_finalized() && !request.is_finalized()) ||
+                         decode_version(request.cluster_version()) < state_.get_version() ||
                          request.generation_revision() < state_.get_generation_revision();
   if (is_behind && (pipeline_.is_established() || is_mutated("commit_send_unconfirmed_update"))) {
     *reply.mutable_update() = state_.build_server_update(known_epoch, request.generation_revision(),
@@ -226,7 +225,9 @@ void Leader::add_deletable_copies(ServerId server_id, proto::HeartbeatReply& rep
   for (const ReplicaKey& key :
        std::ranges::equal_range(deletable_copies_, server_id, {}, &ReplicaKey::server_id)) {
     const Epoch* leave_epoch = find_value(state_.get_retained_copies(), key);
-    if (leave_epoch != nullptr && reply.copies_to_delete_size() < kMaxDeletionsPerHeartbeat) {
+    if (leave_epoch != nullptr && !state_.is_abandoned(key) &&
+        state_.get_map().rows[key.partition_id].is_serving() &&
+        reply.copies_to_delete_size() < kMaxDeletionsPerHeartbeat) {
       proto::RetainedCopy& copy = *reply.add_copies_to_delete();
       copy.set_partition_id(key.partition_id);
       copy.set_leave_epoch(*leave_epoch);
@@ -248,14 +249,15 @@ void Leader::handle_commit_poll(const proto::CommitReport& report, Responder res
 }
 
 Result<void> Leader::check_commit_related(const proto::KnownState& known) const {
-  if (pipeline_.is_schema_raised() || pipeline_.is_marked_stale() || !known.has_commit() ||
-      known.commit().sequence() > state_.get_sequence() || state_.is_behind(known)) {
+  if (pipeline_.get_logged_version() >= kMinPeerVersion || pipeline_.is_marked_stale() ||
+      !known.has_commit() || known.commit().sequence() > state_.get_sequence() ||
+      state_.is_behind(known)) {
     return {};
   }
-  return make_error(ErrorCode::kConflict,
-                    "the server's disks were used with a finalized state, and the upgrade is not "
-                    "finalized; wipe them if they were formatted while etcd was lost, or run "
-                    "`kobalt cluster finalize-upgrade --force`");
+  return make_error(
+      ErrorCode::kConflict,
+      "the server's disks were used with a later state than this one of release 0.1.0; "
+      "wipe them if they were formatted while etcd was lost, or start the other servers");
 }
 
 bool Leader::detect_stale_state(std::uint32_t server_id, const proto::KnownState& known) {

@@ -7,6 +7,7 @@
 #include "io/timer.h"
 #include "monitor/audit/event_recorder.h"
 #include "monitor/catalog/lease_table.h"
+#include "monitor/catalog/salvage_fence.h"
 #include "monitor/catalog/volume_watches.h"
 #include "monitor/commit/recovery_service.h"
 #include "monitor/commit/transaction_pipeline.h"
@@ -55,6 +56,7 @@ class Leader {
   PlanCache& get_plans() { return plans_; }
   DiskPolicy& get_disk_policy() { return disk_policy_; }
   LossAcceptance& get_loss_acceptance() { return loss_acceptance_; }
+  SalvageFence& get_salvage_fence() { return salvage_fence_; }
   UpdateDistributor& get_distributor() { return distributor_; }
   MapSender& get_map_sender() { return map_sender_; }
   SpaceMeter& get_space_meter() { return space_meter_; }
@@ -69,7 +71,8 @@ class Leader {
     return first_outage_token_ + tracker_.get_outage_revision();
   }
 
-  Result<proto::HeartbeatReply> handle_heartbeat(proto::HeartbeatRequest request, Release release);
+  Result<proto::HeartbeatReply> handle_heartbeat(proto::HeartbeatRequest request,
+                                                 ClusterVersion version);
 
   /// Returns whether a server holds more than the committed state. Either this leader was deposed,
   /// or etcd lost data; the next commit tells which, and in the second case stops the monitors.
@@ -112,11 +115,11 @@ class Leader {
   MembershipPolicy membership_;
   DiskPolicy disk_policy_;
   LossAcceptance loss_acceptance_;
+  SalvageFence salvage_fence_{state_, leases_};
   PlanCache plans_;
   MapSender map_sender_;
   UpdateDistributor distributor_;
   CommitQuorum quorum_;
-  std::optional<Archiver> archiver_;
   TransactionPipeline pipeline_;
   RecoveryService recovery_;
   StatusService status_;

@@ -9,9 +9,11 @@
 #include "monitor/audit/server_commands.h"
 #include "monitor/catalog/attachments.h"
 #include "monitor/catalog/catalog.h"
+#include "monitor/catalog/imports.h"
 #include "monitor/catalog/sharing.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_deletion.h"
+#include "monitor/servers/abandoned_copies.h"
 #include "monitor/servers/disk_listing.h"
 #include "monitor/servers/loss_acceptance.h"
 #include "monitor/servers/registration.h"
@@ -20,6 +22,7 @@
 #include "protocol/messages/commit_methods.h"
 #include "protocol/messages/content_id_methods.h"
 #include "protocol/messages/disk_methods.h"
+#include "protocol/messages/import_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/probe_methods.h"
 
@@ -36,12 +39,16 @@ void handle_registration_query(Leader& leader, proto::GetRegistrationRequest req
   }
   // The stale mark is committed ahead of the query, which it then fails.
   const bool is_stale = leader.detect_stale_state(request.server_id(), request.known_state());
+  // An unknown server must open its disks first, which may show that etcd was erased.
+  const bool is_identified =
+      request.has_known_state() ||
+      leader.get_state().get_servers().contains(static_cast<ServerId>(request.server_id()));
   // The finalizing commit may need this server's vote, so its refusal cannot wait behind that
   // commit.
   if (const Result<void> supported =
-          check_server_release(leader.get_pipeline().is_schema_raised() && !is_stale,
-                               responder.get_caller().release, ErrorCode::kFailedPrecondition);
-      !supported) {
+          check_server_version(leader.get_pipeline().get_logged_version(),
+                               responder.get_caller().version, ErrorCode::kFailedPrecondition);
+      !supported && !is_stale && is_identified) {
     responder.send_error(supported.error());
     return;
   }
@@ -63,11 +70,11 @@ void handle_registration_query(Leader& leader, proto::GetRegistrationRequest req
   RequestRouter::submit_request(
       leader, Scope::kPositions, std::move(request), std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {
-        return check_registering_release(draft).and_then(
+        return check_registering_version(draft).and_then(
             [&] { return get_registration(draft, self.get_tracker(), queued); });
       },
       [](Leader& self, const auto& /*queued*/, proto::Registration reply, Responder pending) {
-        reply.set_is_finalized(self.get_state().is_finalized());
+        reply.set_cluster_version(encode_version(self.get_state().get_version()));
         pending.send_reply(reply);
       });
 }
@@ -82,7 +89,7 @@ void handle_registration(Leader& leader, proto::RegisterServerRequest request,
       leader, is_repetition ? Scope::kRecords : Scope::kMap, std::move(request),
       std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {
-        return check_registering_release(draft).and_then(
+        return check_registering_version(draft).and_then(
             [&] { return register_server(draft, self.get_tracker(), queued); });
       },
       [](Leader& self, const auto& queued, proto::RegisterServerReply reply, Responder pending) {
@@ -151,8 +158,11 @@ void finish_attach(Leader& leader, const proto::AttachVolumeRequest& request,
 }
 
 void handle_attach(Leader& leader, proto::AttachVolumeRequest request, Responder responder) {
+  // A snapshot's ids never denote anything else, so their lookup needs no commit quorum.
+  const bool is_lookup = request.volume_id() != 0 && request.snapshot_id() != 0 &&
+                         leader.get_pipeline().is_established();
   RequestRouter::submit_request(
-      leader, Scope::kRecords, std::move(request), std::move(responder),
+      leader, is_lookup ? Scope::kQuery : Scope::kRecords, std::move(request), std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {
         return check_fence_possible(self, draft, queued).and_then([&] {
           return attach_volume(draft, self.get_leases(), queued, self.get_time());
@@ -184,9 +194,13 @@ void handle_renewal(Leader& leader, proto::RenewLeasesRequest request, Responder
   leader.get_activity().record_renewal(request, leader.get_time());
   leader.get_status_service().get_holders().record_renewal(request);
   const auto renew = [](Leader& self, ChangeDraft& draft, const auto& queued) {
-    return self.get_pipeline().is_stalled()
-               ? renew_while_stalled(self, draft, queued)
-               : renew_leases(draft, self.get_leases(), queued, self.get_time());
+    auto reply = self.get_pipeline().is_stalled()
+                     ? renew_while_stalled(self, draft, queued)
+                     : renew_leases(draft, self.get_leases(), queued, self.get_time());
+    if (reply) {
+      reply->set_min_epoch(self.get_salvage_fence().record_renewal(queued));
+    }
+    return reply;
   };
   if (is_mutated("r8_skip_leadership_check")) {
     ChangeDraft draft(leader.get_state());
@@ -249,14 +263,8 @@ void submit_stop_check(Leader& leader, proto::CheckStopRequest request, Responde
           StatusService& status = self.get_status_service();
           if (self.get_time() < deadline && status.awaits_catch_up(server_ids, request_time)) {
             submit_stop_check(self, queued, std::move(pending), request_time, deadline);
-          } else if (const proto::CheckStopReply reply =
-                         status.check_stop(server_ids, request_time);
-                     !reply.objection().empty() && self.get_state().is_finalized() &&
-                     pending.get_caller().release == Release::kPrevious) {
-            // Release 0.1.0 does not read `objection`.
-            pending.send_error({ErrorCode::kFailedPrecondition, reply.objection()});
           } else {
-            pending.send_reply(reply);
+            pending.send_reply(status.check_stop(server_ids, request_time));
           }
         });
   });
@@ -299,17 +307,16 @@ Result<void> check_has_voters(const ClusterState& state) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the cluster has no servers yet; start or add them first");
   }
-  if (state.is_finalized() && state.get_commits().sets().voter_ids().empty()) {
+  if (state.get_commits().sets().voter_ids().empty()) {
     return make_error(ErrorCode::kUnavailable, "no server stores the catalog's commits yet");
   }
   return {};
 }
 
 /// Blank servers are a commit quorum for an erased etcd. Their volumes must not get the ids of the
-/// lost state, which a recovery brings back. An erased etcd is always finalized.
+/// lost state, which a recovery brings back.
 void randomize_first_volume_id(Leader& leader, ChangeDraft& draft) {
-  if (leader.get_options().has_random_volume_ids && draft.get_state().is_finalized() &&
-      draft.get_last_volume_id() == 0) {
+  if (leader.get_options().has_random_volume_ids && draft.get_last_volume_id() == 0) {
     draft.skip_volume_ids((std::uint64_t{1} << 40U) + (leader.generate_random() >> 24U));
   }
 }
@@ -354,7 +361,7 @@ void add_server_routes(RequestRouter& router) {
   router.route_server_request(kRegisterServer, handle_registration);
   router.route_server_request(kHeartbeat, [](Leader& leader, auto request, Responder responder) {
     responder.send_result(
-        leader.handle_heartbeat(std::move(request), responder.get_caller().release));
+        leader.handle_heartbeat(std::move(request), responder.get_caller().version));
   });
   router.route_request(kReportLinks, handle_link_report);
   router.route_request(kStopServer, handle_stop);
@@ -395,6 +402,8 @@ void add_snapshot_routes(RequestRouter& router) {
   route_record_update(router, kDeleteSnapshot, delete_snapshot);
   route_record_update(router, kRollBackVolume, roll_back_volume);
   route_record_update(router, kCloneSnapshot, clone_snapshot);
+  route_record_update(router, kBeginImport, begin_import);
+  route_record_update(router, kCommitImport, commit_import);
   route_record_update(router, kCacheContentId, cache_content_id);
   router.route_usage_query(kListSnapshots, [](Leader&, ChangeDraft& draft, const auto& request) {
     return list_snapshots(draft, request);
@@ -447,6 +456,14 @@ void add_admin_routes(RequestRouter& router) {
         return log_success(draft, request, leader.get_disk_policy().set_goal(draft, request));
       });
   router.route_request(kAcceptLoss, handle_loss);
+  router.route_update(kListAbandonedCopies, Scope::kQuery,
+                      [](Leader& leader, ChangeDraft& /*draft*/, const auto& request) {
+                        return list_abandoned_copies(leader.get_state(), request);
+                      });
+  router.route_update(kDeleteAbandonedCopies, Scope::kMap,
+                      [](Leader& /*leader*/, ChangeDraft& draft, const auto& request) {
+                        return delete_abandoned_copies(draft, request);
+                      });
   router.route_request(
       kRecoverCluster, [](Leader& leader, const auto& request, Responder responder) {
         const AuditAuthor author = leader.get_events().make_author(responder.get_caller(), request);

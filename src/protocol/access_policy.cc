@@ -15,6 +15,7 @@
 #include "protocol/messages/disk_methods.h"
 #include "protocol/messages/forwarding_methods.h"
 #include "protocol/messages/gateway_methods.h"
+#include "protocol/messages/import_methods.h"
 #include "protocol/messages/limit_methods.h"
 #include "protocol/messages/machine_methods.h"
 #include "protocol/messages/monitor_methods.h"
@@ -77,7 +78,6 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kEchoServer.id, kServers | kGateways},
     {kStageUpdate.id, kMonitors},
     {kActivateEpoch.id, kMonitors},
-    {kAppendArchive.id, kMonitors},
     {kMeasureVolumes.id, kMonitors},
     {kMeasureExclusiveData.id, kMonitors},
     {kGetServerUpdate.id, kServers},
@@ -89,6 +89,8 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kHashBlocks.id, kServers},
     {kReadQuarantine.id, kAdmins},
     {kClearQuarantine.id, kAdmins},
+    {kListAbandonedChunks.id, kAdmins},
+    {kReadAbandonedBlocks.id, kAdmins},
     {kAcceptLostSlots.id, kAdmins},
     {kListChunks.id, kGateways},
     {kSealChunks.id, kGateways},
@@ -137,6 +139,10 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kWatchVolume.id, kGateways},
     {kOpenExport.id, kGateways},
     {kCloseExport.id, kGateways},
+    {kOpenSnapshotExport.id, kGateways},
+    {kCloseSnapshotExport.id, kGateways},
+    {kListAttachments.id, kGateways},
+    {kReportSnapshotWait.id, kGateways},
     {kReleaseVolume.id, kClients},
     {kPollGateway.id, kGateways},
     {kCallGateway.id, kAdmins},
@@ -154,6 +160,8 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kDeleteSnapshot.id, kAdmins},
     {kRollBackVolume.id, kAdmins},
     {kCloneSnapshot.id, kAdmins},
+    {kBeginImport.id, kAdmins},
+    {kCommitImport.id, kAdmins},
     {kCacheContentId.id, kAdmins},
     {kListSnapshots.id, kGateways},
     {kFlattenVolume.id, kAdmins},
@@ -167,6 +175,8 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kSetMaintenance.id, kAdmins},
     {kCheckStop.id, kAdmins | kServers},
     {kAcceptLoss.id, kAdmins},
+    {kListAbandonedCopies.id, kAdmins},
+    {kDeleteAbandonedCopies.id, kAdmins},
     {kListDisks.id, kAdmins | kServers},
     {kSetDiskGoal.id, kAdmins},
     {kRecoverCluster.id, kAdmins},
@@ -194,8 +204,8 @@ struct MethodRange {
 };
 
 constexpr std::initializer_list<MethodRange> kMethodsOfPreviousRelease{
-    {1, 3},     {10, 15},   {20, 22},   {30, 34},   {100, 105}, {110, 111},
-    {120, 129}, {140, 148}, {152, 152}, {159, 166}, {200, 202}};
+    {1, 4},     {10, 16},   {20, 22},   {30, 40},   {45, 45},   {50, 52},   {55, 56},   {72, 73},
+    {100, 105}, {110, 136}, {140, 148}, {152, 153}, {159, 166}, {170, 187}, {190, 191}, {193, 202}};
 
 }  // namespace
 
@@ -217,11 +227,11 @@ bool is_reserved_for_monitors(MethodId method_id) {
   return method_id < kMethodIdLimit && kCallersByMethodId[method_id] == kMonitors;
 }
 
-Release get_required_release(MethodId method_id) {
+ClusterVersion get_required_version(MethodId method_id) {
   const bool is_previous = std::ranges::any_of(kMethodsOfPreviousRelease, [&](MethodRange range) {
     return range.first_id <= method_id && method_id <= range.last_id;
   });
-  return is_previous ? Release::kPrevious : Release::kCurrent;
+  return is_previous ? kMinPeerVersion : kCurrentVersion;
 }
 
 PeerRole get_serving_role(MethodId method_id) {

@@ -59,6 +59,9 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
   app.add_option("--host", options.host, "The machine; a partition has one replica per machine")
       ->required();
   app.add_option("--rack", options.rack, "The rack; replicas are spread over racks");
+  app.add_option("--take-over-incarnation", options.takeover_incarnation,
+                 "Confirms that the machine which ran this incarnation of the server is off")
+      ->type_name("NUMBER");
   app.add_option("--disk", options.disk_paths, "A block device or file; repeat for each disk")
       ->required()
       ->expected(1, kMaxDiskCount);
@@ -214,6 +217,7 @@ Result<void> run_server(Arguments arguments) {
   generate_random_bytes(std::as_writable_bytes(std::span(&options.position_key, 1)));
   configure_path_file(*config, options);
   options.open_position_file = std::bind_front(open_position_file, config->runtime_directory);
+  options.trusts_flushes = config->trusts_flushes;
   options.find_signatures = find_device_signatures;
   options.open_device = [&, deadline = TimePoint::clock::now() +
                                        kFirstLockTimeout](const std::string& path) {

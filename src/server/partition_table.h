@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/mutation.h"
 #include "server/cluster_view.h"
 #include "server/disk/disk_assignment.h"
 #include "server/partition_progress.h"
@@ -98,10 +99,12 @@ class PartitionTable {
     if (recovery != RecoveryState::kNone && !is_recovered) {
       return recovery;
     }
-    return get_disk(partition_id).get_store().has_dropped_writes(key) ? RecoveryState::kDiskPassed
+    return get_disk(partition_id).get_store().has_dropped_writes(key) ? RecoveryState::kUnverified
                                                                       : RecoveryState::kNone;
   }
   void mark_chunk_recovered(const ChunkKey& key);
+  /// Whether a chunk of the copy has dropped writes. No move may then rely on it (rule R9).
+  [[nodiscard]] bool has_dropped_writes(PartitionId partition_id) const;
 
   /// Increases whenever build_report may return something new.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
@@ -110,7 +113,8 @@ class PartitionTable {
 
  private:
   [[nodiscard]] bool may_vote(PartitionId partition_id) const {
-    return assignment_.is_writable(partition_id) && !is_held_[partition_id];
+    return assignment_.is_writable(partition_id) && !is_held_[partition_id] &&
+           (view_.get_map().rows[partition_id].is_serving() || is_mutated("salvage_serves_early"));
   }
   /// A recovery since the last followed map may have lost moves, and restored rows in which the
   /// server is a replica whose copy is deleted or outdated. Such a copy must start as failed.

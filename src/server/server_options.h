@@ -30,6 +30,8 @@ struct ServerOptions {
   std::vector<std::string> monitor_addresses;
   /// The machine's hardware UUID, a slash and the id of the network namespace. Each may be empty.
   std::string machine_id;
+  /// An operator has confirmed that the machines of the incarnations up to this one are off.
+  Incarnation takeover_incarnation = 0;
   /// A secret of this process. See position_tag.h.
   std::uint64_t position_key = 0;
   std::vector<std::string> disk_paths;
@@ -41,6 +43,13 @@ struct ServerOptions {
   /// Returns null if the machine cannot keep that disk's position across processes.
   std::function<std::shared_ptr<PositionFile>(std::uint64_t disk_id)> open_position_file =
       [](std::uint64_t /*disk_id*/) { return nullptr; };
+  /// If true, no copy is unverified after a restart of the machine, so a dead member stalls
+  /// nothing. Off because a drive that loses flushed writes then loses acknowledged ones; turn it
+  /// on for drives with power-loss protection. See journal/bug-data-40-damaged-last-commit.md.
+  bool trusts_flushes = false;
+  /// Formats disks as release 0.1.0 did, and never migrates them. Only the simulator sets it, to
+  /// get blocks that have a CRC32C and no content hash.
+  bool keeps_first_disk_format = false;
   /// The loops that run the accepted connections. Without any, the main loop does.
   std::vector<const ConnectionLoop*> connection_loops;
   /// Returns the loop that runs the disk's device and store, or null for the main loop.

@@ -24,8 +24,6 @@ from wire_client import (
     CONTENT_DATA,
     EXTENT,
     HIGH_SEQUENCE,
-    METHOD_NEGOTIATE,
-    NEGOTIATION_OF_RELEASE_2,
     SUCCESS,
     WireClient,
     call_as_role,
@@ -44,6 +42,7 @@ LIST_VOLUMES, ATTACH_VOLUME, DETACH_VOLUME, RENEW_LEASES = 122, 124, 125, 126
 JOIN_VOLUME, LEAVE_VOLUME, WATCH_VOLUME, OPEN_EXPORT = 127, 128, 129, 130
 CLOSE_EXPORT, POLL_GATEWAY, LIST_SNAPSHOTS, AWAIT_SNAPSHOT_GROUP = 131, 133, 164, 178
 REPORT_MACHINE, REPORT_LINKS, PERMIT_ATTACH, END_SNAPSHOT_ACCESS = 114, 182, 195, 196
+OPEN_SNAPSHOT, CLOSE_SNAPSHOT, LIST_ATTACHMENTS, REPORT_SNAPSHOT_WAIT = 137, 138, 139, 149
 ATTACH_FORCE, ATTACH_HANDOVER = 1, 3
 # The XXH3-64 of NEW_BLOCK.
 NEW_BLOCK_HASH = 0xA693900D94A3D3D6
@@ -74,7 +73,6 @@ class GatewayHost:
         encoded = encode_message(metadata) if isinstance(metadata, dict) else metadata
         with WireClient(address) as client:
             assert client.authenticate_caller(self.credential)
-            client.send_request(encode_request(METHOD_NEGOTIATE, NEGOTIATION_OF_RELEASE_2))
             return client.exchange_frames(encode_request(method_id, encoded, data))
 
     def build_read(self, volume_id, generation, last_layer=0):
@@ -216,6 +214,10 @@ def test_each_request_is_refused_for_foreign_and_former_volumes(cluster):
         (LIST_VOLUMES, {}),
         (LIST_VOLUMES, {1: "gateway-2"}),
         (POLL_GATEWAY, {1: {1: "gateway-2"}}),
+        (OPEN_SNAPSHOT, {1: {1: "gateway-2"}}),
+        (CLOSE_SNAPSHOT, {1: {1: "gateway-2"}}),
+        (LIST_ATTACHMENTS, {1: {1: "gateway-2"}}),
+        (REPORT_SNAPSHOT_WAIT, {3: "gateway-2"}),
         (REPORT_LINKS, {1: 1}),
         (REPORT_LINKS, {2: "gateway-2"}),
         (END_SNAPSHOT_ACCESS, {1: "foreign@first", 2: "gateway-2"}),

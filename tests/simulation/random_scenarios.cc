@@ -5,6 +5,7 @@
 
 #include "simulation/duplicate_gateways.h"
 #include "simulation/fault_schedule.h"
+#include "simulation/loss_steps.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
@@ -29,7 +30,7 @@ void run_recoverable_faults(Scheduler& scheduler) {
   Random& random = scheduler.get_random();
   Parameters parameters = choose_initial_release(random, generate_parameters(random));
   // A copy of `random` decides, so that the other draws do not depend on it.
-  const bool has_gateways = parameters.initial_release == Release::kCurrent &&
+  const bool has_gateways = parameters.initial_release == kCurrentVersion &&
                             Random(random).generate_bool(kGatewayProbability);
   if (has_gateways) {
     // The monitors take a gateway for down if a shortened lease ends between two of its polls.
@@ -51,6 +52,16 @@ void run_recoverable_faults(Scheduler& scheduler) {
       gateways->verify_exports();
     }
   } while (random.generate_bool(kAnotherRoundProbability));
+}
+
+void run_accepted_losses(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, 8));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  run_faults(simulation, DamageLimit::kOneServer);
+  simulation.require_convergence();
+  accept_loss_beside_live_majority(simulation);
+  run_faults(simulation, DamageLimit::kOneServer);
+  simulation.require_convergence();
 }
 
 void run_unlimited_damage(Scheduler& scheduler) {
@@ -151,6 +162,8 @@ void run_any_faults(Scheduler& scheduler) {
     run_faults_with_snapshots(scheduler);
   } else if (fraction < 0.27) {
     run_etcd_losses(scheduler);
+  } else if (fraction >= 0.97) {
+    run_long_wait(scheduler);
   } else {
     run_recoverable_faults(scheduler);
   }
@@ -163,6 +176,7 @@ std::vector<Scenario> list_random_scenarios() {
           {"random_unlimited_damage", run_unlimited_damage},
           {"random_snapshots", run_faults_with_snapshots},
           {"random_etcd_losses", run_etcd_losses},
+          {"random_accepted_losses", run_accepted_losses},
           {"random_full_disks", run_faults_on_full_disks}};
 }
 

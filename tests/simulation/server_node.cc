@@ -3,8 +3,10 @@
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
+#include <limits>
 #include <utility>
 
+#include "server/disk/position_file.h"
 #include "simulation/violation.h"
 
 namespace kobalt {
@@ -47,6 +49,7 @@ std::unique_ptr<ServerNode> ServerNode::clone_machine() const {
   for (std::size_t index = 0; index < disks_.size(); ++index) {
     clone->disks_[index].restore_snapshot(disks_[index].take_snapshot());
   }
+  clone->set_takeover_incarnation(std::numeric_limits<Incarnation>::max());
   return clone;
 }
 
@@ -54,6 +57,7 @@ void ServerNode::start_components(const RpcContext& context) {
   const Environment& environment = get_environment();
   ServerOptions options = environment.parameters.server;
   options.server_id = server_id_;
+  options.takeover_incarnation = takeover_incarnation_;
   options.address = get_address();
   options.host = get_host();
   if (const std::size_t rack_count = environment.parameters.rack_count; rack_count > 0) {
@@ -72,6 +76,12 @@ void ServerNode::start_components(const RpcContext& context) {
     }
     return disks_[index].open_device(get_loop());
   };
+  // Scenarios that trust flushes test the other checks of rule R10, which the file would mask.
+  if (!options.trusts_flushes) {
+    options.open_position_file = [this](std::uint64_t disk_id) {
+      return position_files_.try_emplace(disk_id, std::make_shared<PositionFile>()).first->second;
+    };
+  }
   // The other servers run as with --threads 1.
   if (server_id_ % 3 != 0) {
     options.get_disk_loop = [this](const std::string& path) {
@@ -90,17 +100,18 @@ void ServerNode::destroy_components() {
 }
 
 void ServerNode::drop_volatile_caches() {
+  position_files_.clear();
   for (SimulatedDisk& disk : disks_) {
     disk.lose_power();
   }
 }
 
 void ServerNode::handle_exit(const Result<void>& result) {
-  if (!result && get_release() == Release::kPrevious &&
+  if (!result && get_release() == kMinPeerVersion &&
       absl::StrContains(result.error().message, "install the current release")) {
     exit_event_id_ = get_environment().scheduler.schedule_event({}, [this] {
       crash_process();
-      install_release(Release::kCurrent);
+      install_release(kCurrentVersion);
       start_process();
     });
     return;

@@ -25,11 +25,17 @@ Attachment::Attachment(AttachmentContext& context, const proto::VolumeInfo& volu
   apply_settings(volume);
   if (!state_.is_read_only()) {
     context_.leases.add_holder({state_.volume_id, state_.generation}, *this);
+    context_.servers.get_cluster().get_ledger()->add_attachment(state_.volume_id,
+                                                                state_.generation);
   }
   sweep_.start_sweep();
 }
 
-Attachment::~Attachment() { stop_renewals(); }
+Attachment::~Attachment() {
+  stop_renewals();
+  context_.servers.get_cluster().get_ledger()->remove_attachment(state_.volume_id,
+                                                                 state_.generation);
+}
 
 void Attachment::stop_renewals() {
   context_.leases.remove_holder({state_.volume_id, state_.generation});
@@ -42,6 +48,15 @@ void Attachment::extend_lease(TimePoint start_time, TimePoint expiry_time) {
     state_.lease_start_time = start_time;
     state_.lease_expiry_time = expiry_time;
   }
+}
+
+bool Attachment::raise_min_epoch(Epoch epoch) {
+  if (epoch <= state_.min_epoch) {
+    return false;
+  }
+  state_.min_epoch = epoch;
+  router_.send_batches(/*includes_empty=*/true);
+  return true;
 }
 
 void Attachment::call_when_writable(Task task) {
@@ -107,6 +122,7 @@ proto::Attachment Attachment::build_renewal() const {
   proto::Attachment renewal;
   renewal.set_volume_id(state_.volume_id);
   renewal.set_generation(state_.generation);
+  renewal.set_min_epoch(state_.min_epoch);
   renewal.set_settings_revision(settings_revision_);
   if (has_pending_snapshot_ && are_lower_layers_settled()) {
     renewal.set_settled_layer(state_.layers.get_top());

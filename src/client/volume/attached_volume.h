@@ -11,6 +11,7 @@
 #include "client/volume/flattener.h"
 #include "client/volume/range_transfer.h"
 #include "client/volume/snapshot_limit_poller.h"
+#include "client/volume/snapshot_wait_reporter.h"
 #include "client/volume/volume.h"
 
 namespace kobalt {
@@ -29,6 +30,9 @@ class AttachedVolume final : public Volume {
     return attachment_.get_state().generation;
   }
   [[nodiscard]] bool is_fenced() const override { return attachment_.get_state().is_fenced; }
+  [[nodiscard]] bool may_be_fenced() const override {
+    return !is_read_only() && !attachment_.get_state().has_lease(attachment_.get_loop().get_time());
+  }
   [[nodiscard]] bool is_fenced_without_lease() const {
     return attachment_.is_fenced_without_lease();
   }
@@ -108,6 +112,7 @@ class AttachedVolume final : public Volume {
   std::optional<Flattener> flattener_;
   std::optional<SnapshotLimitPoller> limit_poller_;
   VolumeMeter meter_;
+  std::optional<SnapshotWaitReporter> wait_reporter_;
   std::uint64_t size_bytes_ = 0;
   std::uint64_t pending_count_ = 0;
   /// The writes and discards among the pending operations.

@@ -88,17 +88,26 @@ bool Export::admit_guest(const proto::ClientId& client) {
 }
 
 bool Export::commit_admission(const Result<void>& admission) {
+  set_unclaimed(is_unclaimed() && !admission);
   const Result<void> admitted = admission.and_then([this] { return host_.save_export(state_); });
   if (!admitted) {
     spdlog::warn("volume {}: refusing a client: {}", state_.name(), admitted.error().message);
   }
-  is_unclaimed_ = is_unclaimed_ && !admitted;
   return admitted.has_value();
 }
 
 void Export::release_client(const proto::ClientId& client) {
   ledger_.release_client(client);
   save_clients();
+}
+
+void Export::record_close(const proto::ClientId& client) {
+  ledger_.record_close(client);
+  save_clients();
+}
+
+bool Export::has_exited(const proto::ClientId& client) const {
+  return client.has_process() && !host_.is_running(client.process());
 }
 
 void Export::save_clients() {

@@ -5,9 +5,11 @@
 
 #include "base/mutation.h"
 #include "monitor/catalog/export_sessions.h"
+#include "monitor/catalog/imports.h"
 #include "monitor/catalog/sharing.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_record.h"
+#include "protocol/messages/export_address.h"
 #include "protocol/messages/layer_codec.h"
 
 namespace kobalt {
@@ -16,6 +18,14 @@ namespace {
 Result<void> validate_attach(const ChangeDraft& draft, const proto::VolumeRecord& volume,
                              const proto::AttachVolumeRequest& request) {
   if (Result<void> validity = validate_holder(request.holder()); !validity) {
+    return validity;
+  }
+  if (Result<void> validity = check_import_hidden(volume, request.holder()); !validity) {
+    return validity;
+  }
+  proto::ExportRecord scratch_record;
+  if (Result<void> validity = apply_export_settings(scratch_record, request.export_settings());
+      !validity) {
     return validity;
   }
   if (volume.generation() == std::numeric_limits<Generation>::max()) {
@@ -32,9 +42,6 @@ Result<void> validate_attach(const ChangeDraft& draft, const proto::VolumeRecord
       !has_lock(*record, request.lock_id())) {
     return make_error(ErrorCode::kInUse, "volume '{}' is attached to another gateway named {}",
                       volume.name(), request.holder());
-  }
-  if (Result<void> validity = check_legacy_address(draft, volume, request.holder()); !validity) {
-    return validity;
   }
   if (request.mode() == proto::ATTACH_HANDOVER) {
     return validate_handover(volume, request);
@@ -67,6 +74,7 @@ void advance_generation(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRec
   // The state that a recovery has lost may have had any holder.
   const bool is_takeover = !has_holder_ended || volume.min_next_generation() > volume.generation();
   const std::uint64_t earlier_revision = volume.is_clean() ? 0 : get_takeover_revision(volume);
+  abort_import(draft, volume);
   leases.fence_lease(volume, now);
   volume.set_has_fenced_lease(leases.get_lease_wait(volume, now) > Duration::zero());
   volume.set_generation(std::max(volume.generation() + 1, volume.min_next_generation()));
@@ -77,10 +85,9 @@ void advance_generation(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRec
 }
 
 /// A gateway closes its export before it detaches, so it has resumed the volume since.
-bool is_detach_cancelled(const ChangeDraft& draft, const proto::VolumeRecord& volume) {
+bool is_detach_cancelled(const proto::VolumeRecord& volume) {
   const proto::ExportRecord* record = find_export_session(volume, volume.holder());
-  return record != nullptr && record->phase() == proto::PHASE_OPEN &&
-         draft.get_caller().release == Release::kCurrent;
+  return record != nullptr && record->phase() == proto::PHASE_OPEN;
 }
 
 void issue_generation(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord& volume,
@@ -161,6 +168,11 @@ Result<proto::AttachVolumeReply> attach_volume(ChangeDraft& draft, LeaseTable& l
       return reply;
     }
     issue_generation(draft, leases, volume, request, now);
+    if (request.has_export_settings() && volume.standby().empty()) {
+      // validate_attach has accepted the settings.
+      std::ignore = record_export_settings(volume, request.holder(), request.lock_id(),
+                                           request.export_settings());
+    }
     draft.put_volume(volume);
   } else if (!volume.is_attached()) {
     return make_error(ErrorCode::kFenced, "generation={} of volume '{}' was already detached",
@@ -183,10 +195,11 @@ void detach_volume(ChangeDraft& draft, LeaseTable& leases,
   leases.release_lease(volume);
   volume.set_is_attached(false);
   volume.set_is_clean(request.is_clean());
+  abort_import(draft, volume);
   if (request.is_clean()) {
     mark_snapshots_ready(volume, get_top_layer(volume.layers()));
   }
-  if (!request.keeps_holder() && !is_detach_cancelled(draft, volume)) {
+  if (!request.keeps_holder() && !is_detach_cancelled(volume)) {
     remove_holder(volume);
     record_command(draft, volume, 0);
   }
@@ -248,9 +261,6 @@ Result<proto::RenewLeasesReply> renew_leases(ChangeDraft& draft, LeaseTable& lea
     if (const proto::VolumeRecord* volume =
             find_attachment(draft, attachment.volume_id(), attachment.generation())) {
       leases.renew_lease(*volume, now);
-      if (draft.get_caller().release == Release::kPrevious) {
-        leases.mark_holder_outdated(*volume);
-      }
       record_holder_progress(draft, *volume, attachment);
       forget_expired_lease(draft, leases, *draft.find_volume(attachment.volume_id()), now);
       volume = draft.find_volume(attachment.volume_id());

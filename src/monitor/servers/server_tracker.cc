@@ -38,6 +38,7 @@ void store_report(ServerView& view, const proto::PartitionReport& report,
   view.report_epoch = report.epoch();
   view.synchronized_partitions = {report.synchronized().begin(), report.synchronized().end()};
   replace_partitions(view.salvageable_partitions, report.salvageable(), partition_count);
+  replace_partitions(view.unverified_partitions, report.unverified(), partition_count);
   replace_partitions(view.partitions_with_dropped_writes, report.with_dropped_writes(),
                      partition_count);
   replace_partitions(view.nonmember_copies, report.nonmember_copies(), partition_count);
@@ -217,6 +218,7 @@ void ServerTracker::mark_up(ServerView& view) {
   }
   view.contact_time = running_time_;
   view.inherited_silence = view.start_deadline = {};
+  view.opener_address.clear();
 }
 
 void ServerTracker::record_registration(ServerId server_id) {
@@ -249,6 +251,12 @@ bool ServerTracker::try_start_takeover(ServerId server_id) {
 void ServerTracker::record_registered_machine_start(std::uint32_t server_id) {
   if (server_id < views_.size() && std::exchange(views_[server_id].is_takeover_running, false)) {
     views_[server_id].takeover_refusal_deadline = running_time_ + kTakeoverRefusalDuration;
+  }
+}
+
+void ServerTracker::record_opener(std::uint32_t server_id, const std::string& address) {
+  if (server_id < views_.size()) {
+    views_[server_id].opener_address = address;
   }
 }
 

@@ -36,17 +36,18 @@ std::string encode_change(const proto::StateChange& change) {
   return bytes;
 }
 
-void set_schema(proto::StateChange& change, Release schema) {
-  change.set_schema_version(schema == Release::kPrevious ? 0 : static_cast<std::uint32_t>(schema));
+ClusterVersion get_stated_version(const proto::StateChange& change) {
+  return static_cast<ClusterVersion>(std::max(change.schema_version(), 1U));
 }
 
-Release get_stated_schema(const proto::StateChange& change) {
-  return change.schema_version() == 0 ? Release::kPrevious : Release::kCurrent;
+void set_stated_version(proto::StateChange& change, ClusterVersion version) {
+  change.set_schema_version(
+      version == ClusterVersion::kVersion1 ? 0 : static_cast<std::uint32_t>(version));
 }
 
-proto::StateChange build_initial_snapshot(std::uint32_t partition_count, Release schema) {
+proto::StateChange build_initial_snapshot(std::uint32_t partition_count, ClusterVersion version) {
   proto::StateChange snapshot;
-  set_schema(snapshot, schema);
+  set_stated_version(snapshot, version);
   snapshot.set_map(encode_map({.epoch = 1, .rows = std::vector<PartitionRow>(partition_count)}));
   return snapshot;
 }
@@ -61,11 +62,18 @@ Result<void> check_not_stale(const std::string& stale_reason) {
                     stale_reason);
 }
 
-void add_retained_copy(proto::StateChange& change, ReplicaKey copy, Epoch leave_epoch) {
+proto::RetainedCopyRecord& add_retained_copy(proto::StateChange& change, ReplicaKey copy,
+                                             Epoch leave_epoch) {
   proto::RetainedCopyRecord& record = *change.add_retained_copies();
   record.set_server_id(copy.server_id);
   record.set_partition_id(copy.partition_id);
   record.set_leave_epoch(leave_epoch);
+  return record;
+}
+
+MemberList ClusterState::get_superseding_servers(ReplicaKey copy) const {
+  const MemberList* server_ids = find_value(superseding_servers_, copy);
+  return server_ids == nullptr ? MemberList() : *server_ids;
 }
 
 void append_field(std::string& message, unsigned field_number, std::string_view content) {
@@ -84,12 +92,12 @@ std::uint32_t count_clones(const proto::VolumeRecord& volume) {
 }
 
 Result<void> ClusterState::apply_change(proto::StateChange change) {
-  if (change.schema_version() > static_cast<std::uint32_t>(Release::kCurrent)) {
+  if (change.schema_version() > static_cast<std::uint32_t>(kCurrentVersion)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the state has schema_version={}, which needs a later release",
                       change.schema_version());
   }
-  schema_ = std::max(schema_, get_stated_schema(change));
+  version_ = std::max(version_, get_stated_version(change));
   sequence_ = std::max(sequence_, change.sequence());
   if (change.has_commit_history()) {
     commits_ = change.commit_history();
@@ -123,14 +131,7 @@ Result<void> ClusterState::apply_change(proto::StateChange change) {
   for (const proto::ServerRecord& server : change.servers()) {
     servers_[static_cast<ServerId>(server.server_id())] = server;
   }
-  for (const proto::RetainedCopyRecord& record : change.retained_copies()) {
-    const ReplicaKey copy{static_cast<ServerId>(record.server_id()), record.partition_id()};
-    if (record.leave_epoch() == 0) {
-      retained_copies_.erase(copy);
-    } else {
-      retained_copies_[copy] = record.leave_epoch();
-    }
-  }
+  apply_copy_records(change);
   if (change.has_rebuild_progress()) {
     rebuild_progress_ = change.rebuild_progress();
   }
@@ -148,6 +149,32 @@ Result<void> ClusterState::apply_change(proto::StateChange change) {
   return change.map_delta().empty() ? Result<void>() : apply_delta(change.map_delta());
 }
 
+void ClusterState::apply_copy_records(const proto::StateChange& change) {
+  for (const proto::RetainedCopyRecord& record : change.retained_copies()) {
+    const ReplicaKey copy{static_cast<ServerId>(record.server_id()), record.partition_id()};
+    if (record.leave_epoch() == 0) {
+      retained_copies_.erase(copy);
+    } else {
+      retained_copies_[copy] = record.leave_epoch();
+    }
+    abandoned_copies_.erase(copy);
+    superseding_servers_.erase(copy);
+    if (record.is_abandoned()) {
+      abandoned_copies_.insert(copy);
+    }
+    for (const std::uint32_t server_id : record.superseding_server_ids()) {
+      superseding_servers_[copy].push_back(server_id);
+    }
+  }
+  for (const proto::SalvageRecord& salvage : change.salvages()) {
+    if (salvage.begin_epoch() == 0) {
+      salvages_.erase(salvage.partition_id());
+    } else {
+      salvages_[salvage.partition_id()] = salvage;
+    }
+  }
+}
+
 void ClusterState::apply_commit(const proto::StateChange& change) {
   if (!change.is_empty_commit()) {
     changed_volume_ids_.clear();
@@ -155,7 +182,7 @@ void ClusterState::apply_commit(const proto::StateChange& change) {
   for (const proto::VolumeRecord& volume : change.volumes()) {
     changed_volume_ids_.push_back(volume.volume_id());
   }
-  if (!is_finalized()) {
+  if (needs_migration()) {
     return;
   }
   std::vector<std::uint64_t> new_disk_ids;
@@ -295,6 +322,7 @@ void ClusterState::index_volume(const proto::VolumeRecord& volume, bool is_added
 void ClusterState::count_volume(const proto::VolumeRecord& volume, int increment) {
   catalog_totals_.provisioned_bytes += volume.has_trash() ? 0 : increment * volume.size_bytes();
   catalog_totals_.attached_count += volume.holder().empty() ? 0 : increment;
+  catalog_totals_.attachments.index_volume(volume, increment > 0);
   if (volume.is_shareable() && !volume.holder().empty()) {
     int& count = catalog_totals_.gateway_volume_counts[volume.holder()];
     count += increment;
@@ -324,7 +352,7 @@ std::string ClusterState::encode_snapshot() const {
 
 proto::StateChange ClusterState::build_snapshot_without_volumes() const {
   proto::StateChange snapshot = build_checkpoint_base();
-  commands_.write_snapshot(snapshot, is_finalized());
+  commands_.write_snapshot(snapshot, !needs_migration());
   for (const auto& [entry_id, entry] : audit_log_.get_entries()) {
     *snapshot.add_audit_entries() = AuditLog::decode_entry(entry);
   }
@@ -333,7 +361,7 @@ proto::StateChange ClusterState::build_snapshot_without_volumes() const {
 
 proto::StateChange ClusterState::build_checkpoint_base() const {
   proto::StateChange snapshot;
-  set_schema(snapshot, schema_);
+  set_stated_version(snapshot, version_);
   snapshot.set_map(encode_map(get_map()));
   for (proto::GenerationEntry& tombstone : generations_.list_tombstones()) {
     *snapshot.add_tombstones() = std::move(tombstone);
@@ -348,10 +376,16 @@ proto::StateChange ClusterState::build_checkpoint_base() const {
     *snapshot.add_servers() = server;
   }
   for (const auto& [copy, leave_epoch] : retained_copies_) {
-    add_retained_copy(snapshot, copy, leave_epoch);
+    proto::RetainedCopyRecord& record = add_retained_copy(snapshot, copy, leave_epoch);
+    record.set_is_abandoned(is_abandoned(copy));
+    const MemberList superseding_ids = get_superseding_servers(copy);
+    record.mutable_superseding_server_ids()->Add(superseding_ids.begin(), superseding_ids.end());
+  }
+  for (const auto& [partition_id, salvage] : salvages_) {
+    *snapshot.add_salvages() = salvage;
   }
   snapshot.set_sequence(sequence_);
-  if (is_finalized()) {
+  if (!needs_migration()) {
     *snapshot.mutable_commit_history() = commits_;
   }
   snapshot.set_stale_reason(stale_reason_);
@@ -372,10 +406,9 @@ proto::ServerUpdate ClusterState::build_server_update(Epoch known_epoch,
                                                       std::uint64_t known_revision,
                                                       int page_size) const {
   proto::ServerUpdate update;
-  update.set_is_finalized(is_finalized());
+  update.set_cluster_version(encode_version(version_));
   if (!is_mutated("r3_omit_generations")) {
-    *update.mutable_generations() = generations_.build_update(
-        known_revision, is_finalized() ? page_size : GenerationTable::kWholeTable);
+    *update.mutable_generations() = generations_.build_update(known_revision, page_size);
   }
   if (!update.generations().is_partial()) {
     update.set_map_update(history_.encode_update(known_epoch));

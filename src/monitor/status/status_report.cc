@@ -7,6 +7,8 @@
 #include "base/units.h"
 #include "monitor/commit/commit_sets.h"
 #include "monitor/servers/disk_listing.h"
+#include "monitor/status/awaited_members.h"
+#include "monitor/status/findings.h"
 #include "monitor/status/scrub_status.h"
 #include "placement/assignment_statistics.h"
 
@@ -76,10 +78,9 @@ std::vector<std::string> list_server_problems(const StatusInputs& inputs) {
     const ServerView& view = inputs.tracker.get_view(server_id);
     if (const int count = inputs.state.get_servers().at(server_id).unsalvaged_partition_ids_size();
         count > 0) {
-      problems.push_back(fmt::format(
-          "server {} has {} copies that `kobalt cluster accept-loss` has yet to merge; run the "
-          "command unless it is running",
-          server_id, count));
+      problems.push_back(
+          fmt::format("server {} has {} copies that `kobalt cluster accept-loss` has yet to merge",
+                      server_id, count));
     }
     if (view.liveness == Liveness::kDown) {
       problems.push_back(describe_outage(inputs, server_id));
@@ -238,6 +239,7 @@ proto::ClusterStatus build_cluster_status(const StatusInputs& inputs) {
     status.set_is_fully_replicated(true);
   }
   add_problems(inputs, status);
+  add_findings(list_awaited_members(inputs.state, inputs.tracker), Severity::kDegraded, status);
   status.mutable_problems()->Add(placement_problems.begin(), placement_problems.end());
   if (disks.balancing_server_count > 0) {
     status.add_problems(

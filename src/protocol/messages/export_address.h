@@ -12,7 +12,8 @@ namespace kobalt {
 
 // Guests keep addresses and serial numbers across upgrades, so these formats must never change.
 
-/// Returns the same path for every gateway with the same socket directory and protocol.
+/// Returns the same path for every gateway with the same socket directory and protocol, unless its
+/// session has a token of its own.
 std::string get_export_socket_path(std::uint64_t access_token, const proto::ExportRecord& record);
 
 /// Returns what `kobalt volume attach` prints: the TCP address's NBD URI if there is one, or else
@@ -25,6 +26,9 @@ std::string format_nbd_tcp_uri(std::string_view export_name, std::string_view tc
 
 /// Returns the serial number of a volume's disk in a guest, which fits virtio's 20 bytes.
 std::string format_disk_serial(VolumeId volume_id);
+
+/// See GatewayInstructions.attachment_digest.
+std::uint64_t hash_attachment(VolumeId volume_id, std::uint32_t snapshot_id);
 
 /// Fails, leaving `record` partly changed, if the result cannot be served.
 Result<void> apply_export_settings(proto::ExportRecord& record,

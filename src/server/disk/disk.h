@@ -45,6 +45,10 @@ struct DiskContext {
   const ServerOptions& options;
   /// Whether the disks may hold what release 0.1.0 cannot read.
   bool is_finalized = false;
+  /// Whether copies become unverified: flushes are not trusted, and the cluster has that feature.
+  bool verifies_log_ends = false;
+  /// No disk opens any more.
+  bool is_stopping = false;
   /// The server's last registration came from another machine, which may still use the disks.
   bool follows_other_machine = false;
   /// Returns the disk for which Disk::is_using holds, or null.
@@ -98,6 +102,9 @@ class Disk {
   /// Leaves out the registration and the partitions.
   [[nodiscard]] proto::DiskReport build_report() const;
 
+  /// Whether the disk is closed, and every operation on its device has completed.
+  [[nodiscard]] bool is_quiescent() const;
+  [[nodiscard]] bool is_opening() const { return !open_requests_.empty(); }
   /// Whether it is time to try a closed disk again. Repeated failures lengthen the interval.
   [[nodiscard]] bool is_probe_due() const;
   /// Tries to open the disk, unless it is open or its old operations have not ended. get_status has
@@ -114,7 +121,10 @@ class Disk {
 
   // The rest requires an open disk. get_store also accepts a read-only one.
 
-  void start_serving();
+  /// `was_stopped_cleanly` refers to the previous incarnation.
+  void start_serving(bool was_stopped_cleanly);
+  /// Advances DiskRecord::settled_generation_revision to the server's `revision`.
+  void settle_generations(std::uint64_t revision);
   /// Raises the store's format once that is allowed, and extends it if the device has grown.
   void maintain_store();
   /// An operator's decision to use the disk clears the evidence against it.
@@ -134,7 +144,6 @@ class Disk {
   using Step = void (Disk::*)(const Result<void>&);
 
   [[nodiscard]] bool is_closed() const { return status_ < DiskStatus::kReadOnly; }
-  [[nodiscard]] bool is_quiescent() const;
   [[nodiscard]] std::uint64_t count_bad_blocks() const;
   [[nodiscard]] std::string describe_defect() const;
 
@@ -173,6 +182,8 @@ class Disk {
   bool is_reinstated_ = false;
   bool is_taken_over_ = false;
   bool is_readable_ = false;
+  /// The disk has been opened without a record of its last position, and does not serve yet.
+  bool is_log_end_unknown_ = false;
   proto::DiskGoal goal_ = proto::DISK_GOAL_USE;
   DiskUsage last_usage_;
   proto::DiskState last_served_state_;

@@ -70,7 +70,7 @@ void Disk::create_store() {
 }
 
 void Disk::start_opening() {
-  if (!is_quiescent() || is_taken_over_) {
+  if (!is_quiescent() || is_taken_over_ || context_.is_stopping) {
     finish_opening();
     return;
   }
@@ -245,9 +245,10 @@ void Disk::format_device() {
   goal_ = proto::DISK_GOAL_USE;
   recent_outage_count_ = status_ == DiskStatus::kBlank ? 0 : recent_outage_count_;
   create_store();
-  store_->format_disk({context_.cluster_id, context_.options.server_id, disk_id_},
-                      context_.is_finalized ? DiskFormat::kVersion2 : DiskFormat::kVersion1,
-                      continue_with(&Disk::activate_store));
+  store_->format_disk(
+      {context_.cluster_id, context_.options.server_id, disk_id_},
+      context_.options.keeps_first_disk_format ? DiskFormat::kVersion1 : DiskFormat::kVersion2,
+      continue_with(&Disk::activate_store));
 }
 
 void Disk::handle_salvaged(const Result<void>& result) {
@@ -281,6 +282,10 @@ void Disk::check_position_file() {
                  path_);
     mark_copies_failed();
   }
+  const bool is_last_position_known =
+      record_.incarnations().empty() || last_served_state_.disk_id() == disk_id_ ||
+      (position_file_ != nullptr && position_file_->covers_last_incarnation(record_));
+  is_log_end_unknown_ = !is_last_position_known;
 }
 
 void Disk::mark_copies_failed() {
@@ -310,7 +315,8 @@ void Disk::set_closed(DiskStatus status, Error reason) {
   if (status_ == DiskStatus::kOpen) {
     last_usage_ = store_->get_usage();
   }
-  if ((status != status_ || error_.message != reason.message) && status != DiskStatus::kBlank) {
+  if ((status != status_ || error_.message != reason.message) && status != DiskStatus::kBlank &&
+      !context_.is_stopping) {
     spdlog::error("disk {} is not in use: {}", path_, reason.message);
   }
   if (std::exchange(status_, status) != status || error_.code != reason.code) {

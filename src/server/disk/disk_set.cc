@@ -57,7 +57,9 @@ DiskSet::DiskSet(EventLoop& loop, ClusterId cluster_id, const ServerOptions& opt
   if (proto::DiskPaths paths; paths.ParseFromString(options.saved_path_changes)) {
     learn_paths(paths);
   }
-  view.call_when_finalized([this] { context_.is_finalized = true; });
+  view.call_at_version(kMinPeerVersion, [this] { context_.is_finalized = true; });
+  view.call_when_enabled(Feature::kAwaitedMembers,
+                         [this] { context_.verifies_log_ends = !context_.options.trusts_flushes; });
   maintenance_timer_.start(kMaintenanceInterval, [this] { maintain_disks(); });
 }
 
@@ -107,7 +109,8 @@ bool DiskSet::has_absent_disk() const {
 
 bool DiskSet::has_offline_disk() const {
   return std::ranges::any_of(build_heartbeat().disks(), [&](const proto::DiskReport& report) {
-    return is_needed(report.disk_id()) && report.condition() == proto::DISK_OFFLINE;
+    return is_needed(report.disk_id()) && report.condition() == proto::DISK_OFFLINE &&
+           !given_up_disk_ids_.contains(report.disk_id());
   });
 }
 
@@ -229,7 +232,7 @@ Result<void> DiskSet::check_disk(const Disk& disk) {
       other->forget_identity();
     }
   }
-  view_.learn_finalization(disk.get_record().is_finalized());
+  view_.learn_version(disk.get_record().cluster_version());
   if (!has_registration_) {
     return {};
   }
@@ -388,6 +391,15 @@ void DiskSet::finish_salvage() {
   }
 }
 
+bool DiskSet::close_permanently() {
+  context_.is_stopping = true;
+  for (Disk* disk : disks_) {
+    disk->close_disk({ErrorCode::kUnavailable, "the server is stopping"});
+  }
+  return std::ranges::all_of(disks_, &Disk::is_quiescent) &&
+         std::ranges::none_of(disks_, &Disk::is_opening);
+}
+
 void DiskSet::maintain_disks() {
   maintenance_timer_.start(kMaintenanceInterval, [this] { maintain_disks(); });
   if (tried_disk_count_ == 0) {
@@ -396,6 +408,7 @@ void DiskSet::maintain_disks() {
   for (Disk* disk : disks_) {
     if (disk->is_serving()) {
       disk->maintain_store();
+      disk->settle_generations(view_.get_generation_revision());
     } else if (!is_listed(*disk) && !has_absent_disk()) {
       disk->release_device();
     } else if (disk->is_probe_due()) {
@@ -429,8 +442,9 @@ void DiskSet::restore_lost_registration() {
 void DiskSet::set_registration(proto::Registration registration) {
   registration_ = std::move(registration);
   if (registration_.may_be_lost() &&
-      std::ranges::any_of(select_open_disks(disks_),
-                          [](const Disk* disk) { return disk->get_record().is_finalized(); })) {
+      std::ranges::any_of(select_open_disks(disks_), [](const Disk* disk) {
+        return disk->get_record().cluster_version() != proto::CLUSTER_VERSION_1;
+      })) {
     restore_lost_registration();
   }
   has_registration_ = true;
