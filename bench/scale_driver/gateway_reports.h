@@ -44,7 +44,9 @@ class GatewayReports {
 
     /// Starts to poll for commands, and to report the key versions.
     void start_management(ClusterRuntime& runtime) {
-      link_.emplace(runtime.get_loop(), monitors_, options_, [](auto&&... /*command*/) {}, [] {});
+      link_.emplace(
+          runtime.get_loop(), monitors_, options_, [](auto&&... /*command*/) {},
+          [](std::uint64_t /*digest*/) {});
       agent_.emplace(runtime, "gateway " + options_.identity.name());
     }
 

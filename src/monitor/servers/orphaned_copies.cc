@@ -53,7 +53,7 @@ bool record_orphaned_copies(ChangeDraft& draft, const ServerTracker& tracker) {
     draft.put_retained_copy(copy);
     auto& ids = *draft.edit_record(copy.server_id).mutable_unsalvaged_partition_ids();
     ids.Add(copy.partition_id);
-    std::inplace_merge(ids.begin(), ids.end() - 1, ids.end());
+    std::ranges::sort(ids);
   }
   return !copies.empty();
 }
