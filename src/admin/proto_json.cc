@@ -39,6 +39,7 @@ Json convert_to_json(const proto::VolumeInfo& volume) {
             {"address", volume.address().empty() ? Json() : Json(volume.address())},
             {"generation", volume.generation()},
             {"is_clean", volume.is_clean()},
+            {"is_unverified", volume.is_unverified()},
             {"iops_limit", volume.limits().iops()},
             {"bandwidth_limit", volume.limits().bytes_per_second()},
             {"snapshot_count", volume.snapshot_count()},

@@ -22,13 +22,8 @@ Result<proto::RecoverClusterReply> recover_cluster(Session& session,
   };
   Result<void> result =
       poll_condition(session.get_front_end(), "the servers' copies", options.timeout, try_recovery);
-  if (!result && outcome.has_outage_token()) {
-    if (!options.accepts_loss) {
-      return make_error(result.error().code,
-                        "{}. Nothing was changed. If no other server can be started, repeat the "
-                        "command with --confirm-data-loss",
-                        result.error().message);
-    }
+  if (!result && outcome.has_outage_token() && options.accepts_loss) {
+    request.set_accepts_outdated_archive(options.accepts_outdated_archive);
     result =
         poll_condition(session.get_front_end(), "the recovery",
                        std::max(options.timeout, Session::kMonitorTimeout), [&](Duration timeout) {
@@ -36,14 +31,32 @@ Result<proto::RecoverClusterReply> recover_cluster(Session& session,
                          return try_recovery(timeout);
                        });
   }
+  if (!result && outcome.has_outage_token()) {
+    if (outcome.may_be_outdated() && !options.accepts_outdated_archive) {
+      return make_error(result.error().code,
+                        "{}. Nothing was changed, because the best copy is not proven to be the "
+                        "latest. If no other server can be started, repeat the command with "
+                        "--confirm-data-loss --from-outdated-archive, which fences every guest",
+                        result.error().message);
+    }
+    if (!options.accepts_loss) {
+      return make_error(result.error().code,
+                        "{}. Nothing was changed. If no other server can be started, repeat the "
+                        "command with --confirm-data-loss",
+                        result.error().message);
+    }
+  }
   // An earlier command may have ended between the recovery and this step.
   if (result) {
     result = exclude_absent_monitors(session);
-    if (get_error_code(result) == ErrorCode::kUnsupported) {
-      return outcome;
-    }
   }
   return result.map([&] { return outcome; });
+}
+
+Result<std::uint64_t> accept_volumes(Session& session, const std::string& name) {
+  return session
+      .call_monitor(kAcceptVolumes, session.make_request<proto::AcceptVolumesRequest>(name))
+      .map(&proto::AcceptVolumesReply::accepted_count);
 }
 
 Result<bool> override_commit_quorum(Session& session) {
@@ -52,9 +65,6 @@ Result<bool> override_commit_quorum(Session& session) {
   return retry_on_conflict([&]() -> Result<bool> {
            const Result<proto::RecoverClusterReply> reply =
                session.call_monitor(kOverrideQuorum, request);
-           if (get_error_code(reply) == ErrorCode::kUnsupported) {
-             return false;
-           }
            if (reply && reply->has_outage_token()) {
              request.set_outage_token(reply->outage_token());
              return make_error(ErrorCode::kConflict,

@@ -52,7 +52,7 @@ Result<proto::ScrubStatus> wait_for_scrub(Session& session, const proto::Round& 
 Result<void> resolve_interrupted_writes(Session& session) {
   std::vector<VolumeReference> references;
   Result<void> result = visit_volumes(session, [&](const proto::VolumeInfo& volume) {
-    if (!volume.is_clean() && volume.holder().empty()) {
+    if (!volume.is_clean() && !volume.is_unverified() && volume.holder().empty()) {
       references.push_back(VolumeReference::from_volume(volume));
     }
   });

@@ -10,8 +10,10 @@
 #include <utility>
 
 #include "base/units.h"
+#include "config/founding_permit.h"
 #include "deploy/etcd_token.h"
 #include "placement/map_history.h"
+#include "protocol/messages/commit_methods.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -93,6 +95,21 @@ Result<proto::VolumeInfo> Session::fetch_volume(const VolumeReference& reference
       .and_then([&](const proto::VolumeInfo& volume) {
         return reference.check_identity(volume).map([&] { return volume; });
       });
+}
+
+Result<void> Session::found_cluster_if_permitted(Duration timeout) {
+  if (!has_founding_permit(config_)) {
+    return {};
+  }
+  const Result<proto::Empty> reply = call_method(monitors_, kFoundCluster, {}, timeout);
+  // A stale state has had servers, and monitors of release 0.2.0 found their cluster by themselves.
+  if (reply || reply.error().code == ErrorCode::kStaleMonitors ||
+      reply.error().code == ErrorCode::kUnsupported) {
+    delete_founding_permit(config_);
+  } else if (reply.error().code != ErrorCode::kPermissionDenied) {
+    return forward_error(reply);
+  }
+  return {};
 }
 
 void Session::record_leader_reply() {

@@ -124,7 +124,8 @@ class Session {
                              Duration timeout) {
     Request attributed = request;
     add_user_name(attributed, user_name_);
-    Result<Reply> reply = call_method(monitors_, method, attributed, timeout);
+    Result<Reply> reply = found_cluster_if_permitted(timeout).and_then(
+        [&] { return call_method(monitors_, method, attributed, timeout); });
     if (reply) {
       record_leader_reply();
     }
@@ -149,6 +150,9 @@ class Session {
 
  private:
   static constexpr Duration kNoticeDelay = std::chrono::seconds(2);
+
+  /// See config/founding_permit.h.
+  Result<void> found_cluster_if_permitted(Duration timeout);
 
   template <typename Channel, typename Request, typename Reply>
   Result<Reply> call_method(Channel& channel, Method<Request, Reply> method, const Request& request,

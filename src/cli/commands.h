@@ -29,6 +29,7 @@ void add_default_limit_command(const CommandGroup& cluster_group);
 void add_recover_command(const CommandGroup& cluster_group);
 void add_upgrade_command(const CommandGroup& cluster_group);
 void add_attachment_commands(const CommandGroup& volume_group);
+void add_accept_command(const CommandGroup& volume_group);
 void add_rename_command(const CommandGroup& volume_group);
 void add_clone_commands(const CommandGroup& volume_group);
 void add_settings_commands(const CommandGroup& volume_group);

@@ -80,6 +80,7 @@ Result<void> run_list(Session& session, const GlobalOptions& global, const Volum
 
 void print_volume(const proto::VolumeInfo& volume) {
   const char* detached_state = volume.is_clean() ? "detached" : "detached uncleanly";
+  detached_state = volume.is_unverified() ? "unverified" : detached_state;
   print_table({{"Name", volume.name()},
                {"Id", std::to_string(volume.volume_id())},
                {"Size", fmt::format("{} ({} bytes)", format_size(volume.size_bytes()),
@@ -149,6 +150,7 @@ void add_volume_commands(const CommandGroup& root) {
 
   add_attachment_commands(group);
   add_rename_command(group);
+  add_accept_command(group);
   add_trash_commands(group);
   add_settings_commands(group);
   add_clone_commands(group);

@@ -90,6 +90,7 @@ void Leader::handle_commit() {
 
 void Leader::run_policies(ChangeDraft& draft) {
   draft.set_author(events_.make_cluster_author());
+  lost_changes_.adopt_archive(draft, leases_);
   if (!draft.has_edits()) {
     record_superseding_servers(draft, tracker_);
   }
@@ -243,9 +244,17 @@ void Leader::handle_commit_poll(const proto::CommitReport& report, Responder res
     responder.send_error(related.error());
   } else if (detect_stale_state(report.server_id(), report.known_state())) {
     responder.send_error({ErrorCode::kConflict, "this monitor holds an outdated state"});
+  } else if (const Result<void> replaceable = lost_changes_.check_archive_replaceable(report);
+             !replaceable) {
+    responder.send_error(replaceable.error());
   } else {
     quorum_.handle_poll(report, std::move(responder));
   }
+}
+
+Result<proto::OfferArchiveReply> Leader::handle_archive_offer(proto::OfferArchiveRequest offer) {
+  return state_.get_stale_reason().empty() ? lost_changes_.handle_offer(offer)
+                                           : recovery_.handle_offer(std::move(offer));
 }
 
 Result<void> Leader::check_commit_related(const proto::KnownState& known) const {
@@ -296,6 +305,7 @@ proto::ClusterStatus Leader::get_status(std::uint64_t check_round) {
   }
   proto::ClusterStatus status = status_.build_status(check_round);
   expiry_checks_.add_to_status(status);
+  lost_changes_.add_to_status(status);
   return status;
 }
 

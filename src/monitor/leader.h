@@ -9,6 +9,7 @@
 #include "monitor/catalog/lease_table.h"
 #include "monitor/catalog/salvage_fence.h"
 #include "monitor/catalog/volume_watches.h"
+#include "monitor/commit/lost_change_finder.h"
 #include "monitor/commit/recovery_service.h"
 #include "monitor/commit/transaction_pipeline.h"
 #include "monitor/commit/update_distributor.h"
@@ -82,6 +83,7 @@ class Leader {
   [[nodiscard]] Result<void> check_commit_related(const proto::KnownState& known) const;
 
   void handle_commit_poll(const proto::CommitReport& report, Responder responder);
+  Result<proto::OfferArchiveReply> handle_archive_offer(proto::OfferArchiveRequest offer);
 
   /// Both return a round that is higher than those of all earlier calls and leaders.
   std::uint64_t start_check();
@@ -124,6 +126,7 @@ class Leader {
   RecoveryService recovery_;
   StatusService status_;
   SpaceMeter space_meter_;
+  LostChangeFinder lost_changes_{loop_, state_, space_meter_};
   EventRecorder events_;
   SnapshotGroupCoordinator snapshot_groups_;
   Duration trash_time_;

@@ -12,7 +12,9 @@
 #include "monitor/catalog/imports.h"
 #include "monitor/catalog/sharing.h"
 #include "monitor/catalog/snapshots.h"
+#include "monitor/catalog/unverified_volumes.h"
 #include "monitor/catalog/volume_deletion.h"
+#include "monitor/commit/founding.h"
 #include "monitor/servers/abandoned_copies.h"
 #include "monitor/servers/disk_listing.h"
 #include "monitor/servers/loss_acceptance.h"
@@ -70,8 +72,11 @@ void handle_registration_query(Leader& leader, proto::GetRegistrationRequest req
   RequestRouter::submit_request(
       leader, Scope::kPositions, std::move(request), std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {
-        return check_registering_version(draft).and_then(
-            [&] { return get_registration(draft, self.get_tracker(), queued); });
+        return check_registering_version(draft).and_then([&] {
+          return check_founded(draft.get_state()).and_then([&] {
+            return get_registration(draft, self.get_tracker(), queued);
+          });
+        });
       },
       [](Leader& self, const auto& /*queued*/, proto::Registration reply, Responder pending) {
         reply.set_cluster_version(encode_version(self.get_state().get_version()));
@@ -89,8 +94,11 @@ void handle_registration(Leader& leader, proto::RegisterServerRequest request,
       leader, is_repetition ? Scope::kRecords : Scope::kMap, std::move(request),
       std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {
-        return check_registering_version(draft).and_then(
-            [&] { return register_server(draft, self.get_tracker(), queued); });
+        return check_registering_version(draft).and_then([&] {
+          return check_founded(draft.get_state()).and_then([&] {
+            return register_server(draft, self.get_tracker(), queued);
+          });
+        });
       },
       [](Leader& self, const auto& queued, proto::RegisterServerReply reply, Responder pending) {
         self.get_tracker().record_registration(queued.server_id());
@@ -301,7 +309,7 @@ void handle_overview(Leader& leader, const proto::GetOverviewRequest& request,
   responder.send_reply(overview);
 }
 
-/// An erased etcd looks like that of a new cluster, and would issue the ids of existing volumes.
+/// A volume must be in an archive from its creation.
 Result<void> check_has_voters(const ClusterState& state) {
   if (state.get_map().servers.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -313,8 +321,7 @@ Result<void> check_has_voters(const ClusterState& state) {
   return {};
 }
 
-/// Blank servers are a commit quorum for an erased etcd. Their volumes must not get the ids of the
-/// lost state, which a recovery brings back.
+/// A founding permit from a backup can found a second cluster, which must issue other ids.
 void randomize_first_volume_id(Leader& leader, ChangeDraft& draft) {
   if (leader.get_options().has_random_volume_ids && draft.get_last_volume_id() == 0) {
     draft.skip_volume_ids((std::uint64_t{1} << 40U) + (leader.generate_random() >> 24U));
@@ -355,7 +362,7 @@ void add_server_routes(RequestRouter& router) {
       kReserveServerId, Scope::kRecords,
       [](Leader&, ChangeDraft& draft, const proto::Empty&) { return reserve_server_id(draft); });
   router.route_request(kOfferArchive, [](Leader& leader, auto request, Responder responder) {
-    responder.send_result(leader.get_recovery().handle_offer(std::move(request)));
+    responder.send_result(leader.handle_archive_offer(std::move(request)));
   });
   router.route_request(kPollCommits, std::mem_fn(&Leader::handle_commit_poll));
   router.route_server_request(kRegisterServer, handle_registration);
@@ -480,6 +487,12 @@ void add_admin_routes(RequestRouter& router) {
         leader.get_recovery().override_quorum(request, leader.get_outage_token(),
                                               std::move(responder), author);
       });
+  router.route_update(kFoundCluster, Scope::kRecords,
+                      [](Leader& leader, ChangeDraft& draft, const proto::Empty&) {
+                        found_cluster(draft, leader.get_options().read_unix_milliseconds());
+                        return Result<proto::Empty>();
+                      });
+  route_record_update(router, kAcceptVolumes, accept_volumes);
   router.route_query(kStartCheck,
                      [](Leader& leader, const auto&) { return make_round(leader.start_check()); });
   router.route_query(kStartScrub,

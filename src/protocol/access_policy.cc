@@ -116,6 +116,8 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kConfirmFence.id, kAdmins},
     {kRevokeGateway.id, kAdmins},
     {kOverrideQuorum.id, kAdmins},
+    {kFoundCluster.id, kAdmins},
+    {kAcceptVolumes.id, kAdmins},
     {kReserveServerId.id, kServers},
     {kGetMonitorMap.id, kAllRoles},
     {kGetSequence.id, kGateways},

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "config/founding_permit.h"
 #include "config/text_file.h"
 #include "io/file_descriptor.h"
 #include "security/credential_codec.h"
@@ -182,8 +183,10 @@ Result<void> issue_local_credentials(const Authority& authority, std::span<const
 Result<void> create_cluster_credentials(std::span<const PeerRole> roles,
                                         const ClusterConfig& config) {
   const Authority authority = create_authority(config.cluster_id);
-  return CredentialDirectory(config).save_authority(authority).and_then(
-      [&] { return issue_local_credentials(authority, roles, config); });
+  return CredentialDirectory(config)
+      .save_authority(authority)
+      .and_then([&] { return issue_local_credentials(authority, roles, config); })
+      .and_then([&] { return create_founding_permit(config); });
 }
 
 }  // namespace kobalt

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from dev_cluster import MIB, wait_until
-from test_recovery_with_blank_server import register_blank_servers_in_wiped_etcd
+from test_recovery_with_blank_server import found_second_cluster
 from verified_load import NEW_BLOCK, connect_nbd, write_range
 
 OPTIONS = {"disks": 1, "disk_size": "128M", "partitions": 16}
@@ -24,7 +24,7 @@ def test_erase_is_refused_by_the_cluster_of_blank_servers(start_cluster, blank_c
     # The new cluster knows this disk's server id.
     unplugged_path = cluster.directory / "unplugged"
     unplugged_path.hardlink_to(*cluster.get_disk_paths(min(blank_names)))
-    register_blank_servers_in_wiped_etcd(cluster, *blank_names)
+    found_second_cluster(cluster, *blank_names)
     if blank_count >= 3:
         cluster.wait_until_healthy()
     for path in (*cluster.get_disk_paths(holder_name), unplugged_path):

@@ -75,7 +75,10 @@ def stop_witness_and_add_servers(cluster):
 
 def recover_from_witness(cluster, former_witness):
     restart_with_wiped_etcd(cluster, former_witness, restarts_server=False)
-    cluster.run_kobalt("cluster", "recover", "--timeout=10s", "--confirm-data-loss")
+    cluster.run_kobalt(
+        "cluster", "recover", "--timeout=10s", "--confirm-data-loss", "--from-outdated-archive"
+    )
+    cluster.run_kobalt("volume", "accept", "--all")
 
 
 def wait_for_failed_copies(cluster, expected_count):
@@ -214,6 +217,7 @@ def test_volume_of_a_wiped_etcd_leaves_no_copy_to_merge(start_cluster, monkeypat
     cluster.kill_processes(*cluster.get_names())
     shutil.rmtree(cluster.directory / "etcd-1")
     cluster.try_start_processes("etcd-1", "monitor-1", "gateway-1", "--timeout=3s")
+    (cluster.directory / "credentials" / "founding-permit").touch(mode=0o600)
     cluster.run_dev("add", "--servers=3")
     cluster.wait_until_healthy()
     handle = connect_nbd(cluster.create_and_attach_volume(128 * CHUNK_BYTES, "other"))

@@ -58,7 +58,11 @@ def test_recovery_restores_every_volume_and_snapshot(
     if not restarts_servers:
         load.wait_for_progress()
 
-    assert cluster.query_json("cluster", "recover") == {"was_recovered": True, "volume_count": 3}
+    assert cluster.query_json("cluster", "recover") == {
+        "was_recovered": True,
+        "may_be_outdated": False,
+        "volume_count": 3,
+    }
     cluster.wait_until_healthy()
     assert list_catalog(cluster) == expected_catalog
     assert cluster.get_status()["epoch"] > old_epoch
@@ -138,7 +142,11 @@ def test_restored_etcd_is_refused_although_the_servers_start_last(start_cluster,
     )
 
     cluster.try_start_processes(*servers)
-    assert cluster.query_json("cluster", "recover") == {"was_recovered": True, "volume_count": 2}
+    assert cluster.query_json("cluster", "recover") == {
+        "was_recovered": True,
+        "may_be_outdated": False,
+        "volume_count": 2,
+    }
     cluster.create_volume("new", MIB)
     assert cluster.export_contents("new") == bytes(MIB)
     assert cluster.export_contents("recent").startswith(NEW_BLOCK)
@@ -185,7 +193,10 @@ def test_deletions_outlast_their_archives_and_a_restart_of_every_server(start_cl
         cluster.get_disk_paths(name)[0].unlink()
     cluster.try_start_processes("etcd-1", "monitor-1", *cluster.get_names("server"))
     cluster.wait_for_status_error("cluster recover")
-    cluster.run_kobalt("cluster", "recover", "--confirm-data-loss", "--timeout=10s")
+    cluster.run_kobalt(
+        "cluster", "recover", "--confirm-data-loss", "--from-outdated-archive", "--timeout=10s"
+    )
+    cluster.run_kobalt("volume", "accept", "--all")
     assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["disk"]
     snapshots = cluster.query_json("snapshot", "list", "disk")
     assert [snapshot["name"].rpartition("@")[2] for snapshot in snapshots] == ["kept"]

@@ -1,27 +1,15 @@
-"""Recovery from a wiped etcd, in which monitors and blank servers start a finalized cluster."""
+"""Recovery from a wiped etcd, in which blank servers start first."""
 
 import shutil
 
 import nbd
 import pytest
-from dev_cluster import BLOCK_BYTES, MIB, run_command, wait_until
-from test_upgrade import (  # noqa: F401
-    CURRENT,
-    get_upgrade_status,
-    previous,
-    read_log,
-    restart_as,
-    start_previous_cluster,
-)
+from dev_cluster import BLOCK_BYTES, MIB, wait_until
+from test_upgrade import read_log
 from verified_load import NEW_BLOCK, connect_nbd, read_range, wait_for_export, write_range
 from wire_client import SUCCESS, WireClient, encode_message, encode_request, read_credential
 
 METHOD_CREATE_VOLUME = 120
-
-
-def try_start_as(program, cluster, *names):
-    arguments = ("dev", "start", "--dir", cluster.directory, "--timeout=2s", *names)
-    run_command(program, *arguments, check=False)
 
 
 def create_detached_volume(cluster):
@@ -35,32 +23,52 @@ def delete_disks(cluster, name):
         path.unlink()
 
 
-def register_blank_servers_in_wiped_etcd(cluster, *names):
+def start_blank_servers_in_wiped_etcd(cluster, *names):
     cluster.kill_processes("etcd-1", "monitor-1", *cluster.get_names("server"))
     shutil.rmtree(cluster.directory / "etcd-1")
     for name in names:
         delete_disks(cluster, name)
-    try_start_as(CURRENT, cluster, "etcd-1", "monitor-1", *names)
-    wait_until(lambda: cluster.get_status().get("up_server_count") == len(names), "registration")
+    cluster.try_start_processes("etcd-1", "monitor-1", *names)
+    for name in names:
+        wait_until(lambda name=name: "holds no cluster" in read_log(cluster, name), "a refusal")
+
+
+def found_second_cluster(cluster, *blank_names):
+    """Acts like an admin machine that is restored from a backup from before the founding."""
+    start_blank_servers_in_wiped_etcd(cluster, *blank_names)
+    (cluster.directory / "credentials" / "founding-permit").touch(mode=0o600)
+    wait_until(
+        lambda: cluster.get_status().get("up_server_count") == len(blank_names), "registration"
+    )
     # The commit needs the server's archive.
     cluster.run_kobalt("token", "create", "archived")
+
+
+def test_blank_server_founds_no_cluster(start_cluster):
+    cluster = start_cluster(servers=4, disks=1, disk_size="128M", partitions=16)
+    create_detached_volume(cluster)
+    start_blank_servers_in_wiped_etcd(cluster, "server-4")
+    assert cluster.get_status()["server_count"] == 0
+    assert "no servers" in cluster.run_refused("volume", "create", "foreign", "--size=1M")
+    cluster.try_start_processes("server-1", "server-2", "server-3")
+    cluster.run_kobalt("cluster", "recover", "--timeout=5s", "--confirm-data-loss")
+    assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
 
 
 def test_recovery_does_not_restore_the_cluster_of_a_blank_server(start_cluster):
     cluster = start_cluster(servers=4, disks=1, disk_size="128M", partitions=16)
     create_detached_volume(cluster)
     intact_names = ("server-1", "server-2", "server-3")
-    register_blank_servers_in_wiped_etcd(cluster, "server-4")
-    try_start_as(CURRENT, cluster, *intact_names)
+    found_second_cluster(cluster, "server-4")
+    cluster.try_start_processes(*intact_names)
     cluster.wait_for_status_error("cluster recover")
     cluster.kill_processes("monitor-1", *intact_names)
-    try_start_as(CURRENT, cluster, "monitor-1")
-    wait_until(
-        lambda: "knows a later state" in cluster.run_refused("cluster", "recover", "--timeout=3s"),
-        "the copy of the blank server is refused",
-    )
+    cluster.try_start_processes("monitor-1")
+    # The intact servers also refuse a state that is recovered from the second cluster.
+    assert cluster.query_json("cluster", "recover")["volume_count"] == 0
 
-    try_start_as(CURRENT, cluster, *intact_names)
+    cluster.try_start_processes(*intact_names)
+    cluster.wait_for_status_error("cluster recover")
     wait_until(
         lambda: "lost its disks" in cluster.run_refused("cluster", "recover", "--timeout=1s"),
         "the other servers have reported",
@@ -70,12 +78,11 @@ def test_recovery_does_not_restore_the_cluster_of_a_blank_server(start_cluster):
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
 
 
-@pytest.mark.parametrize(("blank_count", "has_fixed_ids"), [(1, False), (3, False), (3, True)])
+@pytest.mark.parametrize("blank_count", [1, 3])
 def test_volume_of_a_wiped_etcd_reaches_no_recovered_volume(
-    start_cluster, monkeypatch, blank_count, has_fixed_ids
+    start_cluster, monkeypatch, blank_count
 ):
-    if not has_fixed_ids:
-        monkeypatch.delenv("KOBALT_FIXED_VOLUME_IDS")
+    monkeypatch.delenv("KOBALT_FIXED_VOLUME_IDS")
     cluster = start_cluster(servers=7, disks=1, disk_size="128M", partitions=1, gateways=2)
     uri = cluster.create_and_attach_volume(MIB)
     write_range(connect_nbd(uri), 0, NEW_BLOCK)
@@ -84,12 +91,12 @@ def test_volume_of_a_wiped_etcd_reaches_no_recovered_volume(
     server_names = set(cluster.get_names("server"))
     blank_names = sorted(server_names - set(cluster.locate_replicas(0)))[:blank_count]
     cluster.kill_processes("gateway-1")
-    register_blank_servers_in_wiped_etcd(cluster, *blank_names)
+    found_second_cluster(cluster, *blank_names)
     cluster.create_volume("foreign", MIB)
-    assert (cluster.query_json("volume", "info", "foreign")["id"] == volume_id) == has_fixed_ids
+    assert cluster.query_json("volume", "info", "foreign")["id"] != volume_id
     exported_names = ["foreign"]
     # A snapshot has no generation that the recovery could fence.
-    if blank_count == 3 and not has_fixed_ids:
+    if blank_count == 3:
         cluster.run_kobalt("snapshot", "create", "foreign@first")
         exported_names.append("foreign@first")
     handles = [
@@ -97,7 +104,7 @@ def test_volume_of_a_wiped_etcd_reaches_no_recovered_volume(
         for name in exported_names
     ]
 
-    try_start_as(CURRENT, cluster, *server_names.difference(blank_names))
+    cluster.try_start_processes(*server_names.difference(blank_names))
     cluster.wait_for_status_error("cluster recover")
     cluster.run_kobalt("cluster", "recover", "--timeout=10s", "--confirm-data-loss")
     for name in blank_names:
@@ -128,39 +135,3 @@ def test_concurrent_first_volumes_get_consecutive_ids(start_cluster, monkeypatch
     volume_ids = sorted(volume["id"] for volume in cluster.query_json("volume", "list"))
     assert 2**40 < volume_ids[0] <= 2**41
     assert volume_ids == list(range(volume_ids[0], volume_ids[0] + len(frames)))
-
-
-def test_blank_server_does_not_finalize_the_upgrade(start_previous_cluster, previous):  # noqa: F811
-    cluster = start_previous_cluster(servers=4, disks=1)
-    create_detached_volume(cluster)
-    cluster.program = [CURRENT]
-    register_blank_servers_in_wiped_etcd(cluster, "server-4")
-    try_start_as(previous, cluster, "server-1", "server-2", "server-3")
-    wait_until(
-        lambda: "lost its disks" in cluster.run_refused("cluster", "recover", "--timeout=3s"),
-        "every server has reported",
-    )
-    cluster.run_kobalt("cluster", "recover", "--timeout=1s", "--confirm-data-loss")
-    wait_until(lambda: not cluster.list_processes()["server-4"]["pid"], "server-4 has exited")
-    try_start_as(CURRENT, cluster, "server-4")
-    wait_until(lambda: "wipe them" in read_log(cluster, "server-4"), "server-4 is refused")
-    assert not get_upgrade_status(cluster)["is_finalized"]
-    assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
-
-    cluster.kill_processes("server-4")
-    delete_disks(cluster, "server-4")
-    try_start_as(CURRENT, cluster, "server-4")
-    cluster.wait_until_healthy()
-
-
-def test_previous_monitor_leads_after_a_recovery(start_previous_cluster, previous):  # noqa: F811
-    cluster = start_previous_cluster(servers=3, disks=1)
-    create_detached_volume(cluster)
-    cluster.program = [CURRENT]
-    cluster.kill_processes("etcd-1", "monitor-1")
-    shutil.rmtree(cluster.directory / "etcd-1")
-    try_start_as(CURRENT, cluster, "etcd-1", "monitor-1")
-    cluster.run_kobalt("cluster", "recover")
-    cluster.create_volume("later", MIB)
-    restart_as(previous, cluster, "monitor-1")
-    assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["disk", "later"]

@@ -98,6 +98,66 @@ void restore_etcd_and_disk(Scheduler& scheduler) {
   simulation.cluster.get_operator().fetch_volume("recent");
 }
 
+proto::RecoverClusterReply confirm_recovery(Simulation& simulation, bool accepts_outdated_archive) {
+  OperatorNode& operator_node = simulation.cluster.get_operator();
+  simulation.scheduler.run_for(20s);
+  proto::RecoverClusterRequest request;
+  request.set_outage_token(operator_node.execute_request(kRecoverCluster).outage_token());
+  request.set_accepts_outdated_archive(accepts_outdated_archive);
+  return operator_node.execute_request(kRecoverCluster, request);
+}
+
+/// A majority reports, and only the commit ids of the voters show that the archive is outdated.
+void recover_with_outdated_witness(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 2 * kWitnessCount + 1));
+  Cluster& cluster = simulation.cluster;
+  scheduler.run_for(5s);
+  const proto::CommitSets sets = read_etcd_state(simulation).get_commits().sets();
+  cluster.get_server(sets.witness_ids(0)).lose_power();
+  cluster.get_operator().create_volume("recent", kChunkBytes);
+  std::ranges::for_each(cluster.get_servers(), &Node::lose_power);
+  cluster.get_etcd().restore_entries({});
+  restart_monitors(simulation);
+  for (const ServerId server_id : sets.voter_ids()) {
+    if (!is_witness(sets, server_id) || server_id == sets.witness_ids(0)) {
+      cluster.get_server(server_id).start_process();
+    }
+  }
+  require_condition(!confirm_recovery(simulation, false).was_recovered(),
+                    "an outdated archive is not proven");
+  require_recent_volume(simulation);
+}
+
+void adopt_later_archive(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 3));
+  OperatorNode& operator_node = simulation.cluster.get_operator();
+  operator_node.create_volume("archived", kChunkBytes);
+  lose_recent_volume(simulation);
+  simulation.cluster.get_etcd().restore_entries({});
+  simulation.cluster.get_server(3).start_process();
+  require_condition(confirm_recovery(simulation, true).was_recovered(), "the archive is used");
+  require_condition(operator_node.fetch_volume("archived").is_unverified(),
+                    "the volume of an outdated archive is unverified");
+  simulation.remove_faults();
+  simulation.cluster.wait_until("the later volume has returned", [&] {
+    return read_etcd_state(simulation).get_volume_ids().contains("recent");
+  });
+  accept_unverified_volumes(simulation);
+  require_condition(!operator_node.fetch_volume("recent").is_unverified(), "it is accepted");
+  simulation.cluster.wait_until_healthy();
+}
+
+void start_blank_server_in_empty_etcd(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 3));
+  std::ranges::for_each(simulation.cluster.get_servers(), &Node::lose_power);
+  simulation.cluster.get_etcd().restore_entries({});
+  restart_monitors(simulation);
+  simulation.cluster.get_server(1).wipe_disks();
+  simulation.cluster.get_server(1).start_process();
+  scheduler.run_for(20s);
+  require_condition(read_etcd_state(simulation).get_map().servers.empty(), "no server registers");
+}
+
 void recover_without_latest_archive(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 3));
   lose_recent_volume(simulation);
@@ -107,6 +167,8 @@ void recover_without_latest_archive(Scheduler& scheduler) {
   require_condition(
       simulation.cluster.get_operator().execute_request(kRecoverCluster).has_outage_token(),
       "a recovery without every voter needs a confirmation");
+  require_condition(!confirm_recovery(simulation, false).was_recovered(),
+                    "a minority proves no archive");
   require_recent_volume(simulation);
 }
 
@@ -156,6 +218,7 @@ void start_commit_exchange(Simulation& simulation, const decltype(kOverrideQuoru
     request.set_outage_token(reply.outage_token());
     return reply.has_outage_token();
   });
+  request.set_accepts_outdated_archive(true);
   operator_node.send_request(method, request, [](const auto&) {});
   simulation.scheduler.run_for(3s);
 }
@@ -413,6 +476,9 @@ std::vector<Scenario> list_catalog_scenarios() {
   return {{"restore_etcd_before_servers", restore_etcd_before_servers},
           {"restore_etcd_and_disk", restore_etcd_and_disk},
           {"recover_without_latest_archive", recover_without_latest_archive},
+          {"recover_with_outdated_witness", recover_with_outdated_witness},
+          {"adopt_later_archive", adopt_later_archive},
+          {"start_blank_server_in_empty_etcd", start_blank_server_in_empty_etcd},
           {"start_round_after_recovery", start_round_after_recovery},
           {"override_quorum_twice", override_quorum_twice},
           {"restart_monitors_during_override", restart_monitors_during_override},

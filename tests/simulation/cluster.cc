@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "placement/map_history.h"
+#include "protocol/messages/commit_methods.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -28,6 +29,9 @@ Cluster::Cluster(Environment& environment)
   }
   std::ranges::for_each(monitors_, &Node::start_process);
   operator_.start_process();
+  // Monitors of the previous release found their cluster by themselves.
+  const Result<proto::Empty> founded = operator_.try_request(kFoundCluster);
+  KOBALT_CHECK(founded || founded.error().code == ErrorCode::kUnsupported);
   while (servers_.size() < environment.parameters.server_count) {
     add_server();
   }

@@ -22,6 +22,12 @@ bool recover_cluster(Simulation& simulation, bool accepts_loss) {
   return reply->was_recovered();
 }
 
+void accept_unverified_volumes(Simulation& simulation) {
+  if (!read_etcd_state(simulation).get_catalog_totals().unverified_ids.empty()) {
+    simulation.cluster.get_operator().execute_request(kAcceptVolumes);
+  }
+}
+
 void override_commit_quorum(Simulation& simulation) {
   proto::RecoverClusterRequest request;
   simulation.cluster.wait_until("there is a commit quorum", [&] {
@@ -29,6 +35,7 @@ void override_commit_quorum(Simulation& simulation) {
     request.set_outage_token(reply.outage_token());
     return reply.refusal_reason().empty();
   });
+  accept_unverified_volumes(simulation);
 }
 
 void override_quorum_of_wiped_servers(Simulation& simulation) {

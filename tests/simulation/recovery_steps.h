@@ -10,6 +10,9 @@ namespace kobalt {
 /// `kobalt cluster recover`. Returns false if the state in etcd was current.
 bool recover_cluster(Simulation& simulation, bool accepts_loss = false);
 
+/// `kobalt volume accept --all`.
+void accept_unverified_volumes(Simulation& simulation);
+
 /// The first step of `kobalt cluster accept-loss --confirm-data-loss`.
 void override_commit_quorum(Simulation& simulation);
 

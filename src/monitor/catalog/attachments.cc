@@ -20,6 +20,9 @@ Result<void> validate_attach(const ChangeDraft& draft, const proto::VolumeRecord
   if (Result<void> validity = validate_holder(request.holder()); !validity) {
     return validity;
   }
+  if (Result<void> validity = check_verified(volume); !validity) {
+    return validity;
+  }
   if (Result<void> validity = check_import_hidden(volume, request.holder()); !validity) {
     return validity;
   }

@@ -54,7 +54,8 @@ Result<proto::SnapshotRecord*> load_ready_snapshot(const ChangeDraft& draft, con
     return load_volume(draft, name.volume, request.volume_id())
         .and_then([&](proto::VolumeRecord loaded) {
           volume = std::move(loaded);
-          return find_ready_snapshot(volume, name.snapshot, request.snapshot_id());
+          return check_verified(volume).and_then(
+              [&] { return find_ready_snapshot(volume, name.snapshot, request.snapshot_id()); });
         });
   });
 }

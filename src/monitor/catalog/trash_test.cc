@@ -104,7 +104,7 @@ TEST_F(TrashTest, LateRequestsHaveNoEffectAfterARestore) {
 
 TEST_F(TrashTest, NothingExpiresAfterARecoveryThatMayHaveLostARestore) {
   ASSERT_TRUE(commit_trash(make_request(kBaseId)));
-  state = load_state(encode_change(plan_lossy_recovery(state, 1).snapshot)).value();
+  state = load_state(encode_change(plan_quorum_override(state, true, 1).snapshot)).value();
   commit_expiry(10'000h);
   EXPECT_TRUE(commit_restore(make_request(kBaseId)));
 }

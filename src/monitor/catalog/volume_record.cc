@@ -76,6 +76,16 @@ Result<proto::VolumeRecord> load_volume(const ChangeDraft& draft, const std::str
                                            : "see `kobalt volume list`");
 }
 
+Result<void> check_verified(const proto::VolumeRecord& volume) {
+  if (is_unverified(volume)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{0}' is unverified, because a recovery may have lost changes of it; "
+                      "see `kobalt status`, then run `kobalt volume accept {0}`",
+                      volume.name());
+  }
+  return {};
+}
+
 Result<void> check_detached(const proto::VolumeRecord& volume) {
   if (!volume.holder().empty()) {
     return make_error(ErrorCode::kInUse, "volume '{}' is attached to {}; detach it first",
@@ -129,6 +139,7 @@ proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume) {
   info.set_writer_generation(volume.writer_generation());
   info.set_previous_writer_generation(volume.previous_writer_generation());
   info.set_exclusive_generation(volume.exclusive_generation());
+  info.set_is_unverified(is_unverified(volume));
   info.set_is_clean(volume.is_clean());
   info.set_settings_revision(volume.settings_revision());
   *info.mutable_layers() = volume.layers();
@@ -199,7 +210,7 @@ Result<proto::VolumeInfo> update_volume(ChangeDraft& draft, const VolumeCommand&
   }
   const Result<void> result =
       check_not_superseded(draft, *volume, command.known_sequence).and_then([&] {
-        return edit(*volume);
+        return check_verified(*volume).and_then([&] { return edit(*volume); });
       });
   return result.map([&] {
     if (!command.action.empty()) {

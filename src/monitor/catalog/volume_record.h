@@ -32,6 +32,12 @@ inline bool is_repetition(std::uint64_t stored_token, std::uint64_t request_toke
 Result<proto::VolumeRecord> load_volume(const ChangeDraft& draft, const std::string& name,
                                         VolumeId volume_id = 0);
 
+/// See unverified_volumes.h.
+inline bool is_unverified(const proto::VolumeRecord& volume) {
+  return volume.first_unverified_layer() != 0;
+}
+Result<void> check_verified(const proto::VolumeRecord& volume);
+
 Result<void> check_detached(const proto::VolumeRecord& volume);
 
 /// Fails with kUnavailable, on which the sender repeats its request, while the volume is in an open

@@ -6,6 +6,7 @@
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
+#include "monitor/commit/archive_proof.h"
 #include "monitor/state/commit_history.h"
 #include "monitor/state/log_replayer.h"
 
@@ -57,8 +58,8 @@ void log_recovery(RecoveryPlan& plan, const AuditAuthor& author) {
   }
   auto& entries = *plan.snapshot.mutable_audit_entries();
   proto::AuditEntry entry = make_audit_entry(
-      author,
-      {"cluster.recover", "cluster", plan.expected_commits ? "" : "with possible data loss"});
+      author, {"cluster.recover", "cluster",
+               plan.evidence == RecoveryEvidence::kAllVoters ? "" : "with possible data loss"});
   entry.set_entry_id(entries.empty() ? 1 : entries.rbegin()->entry_id() + 1);
   entries.Add(std::move(entry));
 }
@@ -75,12 +76,8 @@ RecoveryService::RecoveryService(EventLoop& loop, const ClusterState& state, Com
       timer_(loop) {}
 
 Result<proto::OfferArchiveReply> RecoveryService::handle_offer(proto::OfferArchiveRequest request) {
-  if (state_.get_stale_reason().empty()) {
-    return make_error(ErrorCode::kFailedPrecondition, "the monitors' state is current");
-  }
   first_offer_time_ = first_offer_time_.value_or(loop_.get_time());
-  const bool is_ahead = quorum_.is_behind(request.known_state());
-  return archives_.handle_offer(std::move(request), quorum_.get_commits(), is_ahead);
+  return archives_.handle_offer(std::move(request), quorum_.get_commits());
 }
 
 void RecoveryService::recover_cluster(const proto::RecoverClusterRequest& request,
@@ -123,18 +120,10 @@ void RecoveryService::override_quorum(const proto::RecoverClusterRequest& reques
     proto::RecoverClusterReply reply = make_refusal(quorum_.get_outage());
     reply.set_outage_token(outage_token);
     responder.send_reply(reply);
-  } else if (!state_.is_finalized()) {
-    // Such a state names no voters, so the decision lasts for this term.
-    for (const auto& [server_id, entry] : state_.get_map().servers) {
-      quorum_.record_consistent_server(server_id);
-    }
-    proto::RecoverClusterReply reply;
-    reply.set_was_recovered(true);
-    responder.send_reply(reply);
   } else {
     // The commit that waits for its quorum has not taken effect, and is dropped.
-    start_attempt(plan_lossy_recovery(state_, loop_.generate_random()), std::move(responder),
-                  author);
+    start_attempt(plan_quorum_override(state_, pipeline_.is_established(), loop_.generate_random()),
+                  std::move(responder), author);
   }
 }
 
@@ -191,8 +180,12 @@ bool RecoveryService::has_every_voter() const {
 void RecoveryService::finish_attempt() {
   timer_.cancel();
   proto::StateChange& snapshot = attempt_->plan.snapshot;
-  if (snapshot.has_commit_history() && !has_every_voter()) {
-    if (attempt_->plan.expected_commits) {
+  const RecoveryPlan& plan = attempt_->plan;
+  const bool needs_all_voters = plan.evidence == RecoveryEvidence::kAllVoters;
+  if (snapshot.has_commit_history() && !(needs_all_voters && has_every_voter())) {
+    const auto has_exchanged = [this](ServerId id) { return attempt_->server_ids.contains(id); };
+    if (needs_all_voters ||
+        (plan.expected_commits && !intersects_every_quorum(plan.source_commits, has_exchanged))) {
       std::exchange(attempt_, std::nullopt)
           ->responder.send_reply(make_refusal("a server has changed or stopped since it reported"));
       archives_ = {};
@@ -205,6 +198,7 @@ void RecoveryService::finish_attempt() {
   pipeline_.replace_state(snapshot, [this] {
     proto::RecoverClusterReply reply;
     reply.set_was_recovered(true);
+    reply.set_may_be_outdated(attempt_->plan.evidence == RecoveryEvidence::kNone);
     reply.set_volume_count(attempt_->plan.snapshot.volumes_size());
     attempt_->responder.send_reply(reply);
     restart_handler_();

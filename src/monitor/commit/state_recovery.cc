@@ -7,13 +7,13 @@
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
-#include "monitor/catalog/attachments.h"
 #include "monitor/catalog/snapshots.h"
+#include "monitor/catalog/unverified_volumes.h"
 #include "monitor/catalog/volume_deletion.h"
+#include "monitor/commit/archive_proof.h"
 #include "monitor/commit/commit_sets.h"
 #include "monitor/state/commit_history.h"
 #include "monitor/state/log_replayer.h"
-#include "monitor/upgrade/finalization.h"
 #include "placement/map_codec.h"
 #include "protocol/messages/commit_methods.h"
 #include "protocol/messages/layer_codec.h"
@@ -21,43 +21,48 @@
 namespace kobalt {
 namespace {
 
-constexpr std::uint32_t kPerVolumeGap = 1 << 12;
 constexpr Incarnation kIncarnationGap = 1 << 10;
 constexpr std::size_t kMaxListedServers = 20;
 
-/// Makes a volume safe to use although some of its attachments and snapshots may be unknown.
-void assume_unarchived_changes(proto::VolumeRecord& volume, std::uint64_t revision) {
-  LayerSet layers = decode_layer_set(volume.layers());
-  layers.add_range({layers.get_top(), layers.get_top() + kPerVolumeGap});
-  *volume.mutable_layers() = encode_layer_set(layers);
-  update_layer_map(volume, revision);
-  volume.set_settings_revision(volume.settings_revision() + kPerVolumeGap);
-  volume.set_is_clean(false);
-  volume.set_has_fenced_lease(true);
-  // A lost change may have restored it, so only an operator may purge it.
-  if (volume.has_trash()) {
-    volume.set_trash_expiry_nanoseconds(Duration::max().count());
+/// Returns `snapshot` with volumes that are safe although it may lack changes.
+proto::StateChange guard_volumes(proto::StateChange snapshot, RecoveryEvidence evidence,
+                                 std::uint64_t archive_sequence) {
+  snapshot.set_alteration_sequence(snapshot.sequence());
+  ClusterState state;
+  KOBALT_CHECK(state.apply_change(std::move(snapshot)).has_value());
+  const bool is_outdated =
+      evidence == RecoveryEvidence::kNone && state.is_enabled(Feature::kProvenRecovery);
+  ChangeDraft draft(state);
+  LeaseTable leases({}, {});
+  for (const auto& [volume_id, encoded] : state.get_encoded_volumes()) {
+    const proto::VolumeRecord& volume = state.get_volumes().at(volume_id);
+    is_outdated ? mark_unverified(draft, leases, volume) : assume_unarchived_changes(draft, volume);
   }
+  proto::StateChange change = std::move(draft).build_change();
+  change.clear_sequence();
+  KOBALT_CHECK(state.apply_change(std::move(change)).has_value());
+  proto::StateChange guarded = state.build_snapshot();
+  if (is_outdated) {
+    proto::LostChanges& lost = *guarded.mutable_commit_history()->mutable_lost_changes();
+    proto::LostRange& range = *lost.add_ranges();
+    range.set_archive_sequence(archive_sequence);
+    range.set_recovery_sequence(guarded.sequence());
+    lost.set_is_accepted(false);
+  }
+  return guarded;
 }
 
 /// Returns the snapshot of `state` with `map`, and with counters far above its own and `known`.
 proto::StateChange skip_counters(const ClusterState& state, ClusterMap map,
-                                 const proto::KnownState& known, bool may_be_outdated,
+                                 const proto::KnownState& known, RecoveryEvidence evidence,
                                  std::uint64_t random) {
   proto::StateChange snapshot = state.build_snapshot();
   snapshot.set_sequence(std::max(state.get_sequence(), known.archive_sequence()) + kCounterGap);
   map.epoch = std::max(map.epoch, known.epoch()) + kCounterGap;
   snapshot.set_map(encode_map(map));
 
-  std::uint64_t revision =
-      std::max(state.get_generation_revision(), known.generation_revision()) + kCounterGap;
   for (proto::VolumeRecord& volume : *snapshot.mutable_volumes()) {
-    volume.set_min_next_generation(std::max(volume.generation(), volume.min_next_generation()) +
-                                   kPerVolumeGap);
-    volume.set_command_sequence(snapshot.sequence());
-    if (may_be_outdated) {
-      assume_unarchived_changes(volume, ++revision);
-    }
+    skip_generations(volume, snapshot.sequence());
   }
   for (proto::ServerRecord& record : *snapshot.mutable_servers()) {
     // The server may have started again, unknown to the state.
@@ -69,13 +74,15 @@ proto::StateChange skip_counters(const ClusterState& state, ClusterMap map,
   tombstone.set_volume_id(state.get_last_volume_id() + kCounterGap +
                           (is_mutated("recovery_constant_id_gap") ? 0 : random >> 32U));
   tombstone.set_is_deleted(true);
-  tombstone.set_revision(++revision);
+  tombstone.set_revision(std::max(state.get_generation_revision(), known.generation_revision()) +
+                         kCounterGap);
 
-  if (state.is_finalized()) {
-    if (may_be_outdated) {
-      snapshot.set_alteration_sequence(snapshot.sequence());
-    }
+  // An archive of release 0.1.0 has no commits.
+  if (snapshot.has_commit_history()) {
     proto::CommitHistory& commits = *snapshot.mutable_commit_history();
+    if (state.is_enabled(Feature::kClusterHistory)) {
+      commits.mutable_history_id()->set_recovery_id(random | 1U);
+    }
     commits.clear_terms();
     commits.add_terms()->set_term_id(random | 1U);
     commits.mutable_terms(0)->set_sequence(snapshot.sequence());
@@ -84,7 +91,24 @@ proto::StateChange skip_counters(const ClusterState& state, ClusterMap map,
     *commits.mutable_previous_sets() = commits.sets();
     commits.clear_new_disk_ids();
   }
-  return snapshot;
+  return evidence == RecoveryEvidence::kAllVoters
+             ? snapshot
+             : guard_volumes(std::move(snapshot), evidence, state.get_change_sequence());
+}
+
+/// Orders archives. A second founding, with a permit from a backup, never displaces the first.
+auto rank_archive(const proto::CommitId& last_commit, std::uint64_t change_sequence) {
+  return std::tuple(~last_commit.history_id().founding_id(), change_sequence,
+                    last_commit.sequence());
+}
+
+auto rank_archive(const proto::OfferArchiveRequest& offer) {
+  proto::CommitId last_commit;
+  *last_commit.mutable_history_id() = offer.known_state().commit().history_id();
+  for (const proto::CommitDisk& disk : offer.report().disks()) {
+    last_commit.set_sequence(std::max(last_commit.sequence(), disk.archive_commit().sequence()));
+  }
+  return rank_archive(last_commit, offer.known_state().archive_sequence());
 }
 
 bool has_disk(const proto::ServerRecord& record, std::uint64_t disk_id) {
@@ -147,48 +171,28 @@ void remove_deleted_snapshots(ChangeDraft& draft, const DeletionTable& deletions
 
 }  // namespace
 
-RecoveryPlan plan_lossy_recovery(const ClusterState& state, std::uint64_t random) {
-  return {skip_counters(state, state.get_map(), {}, true, random)};
+RecoveryPlan plan_quorum_override(const ClusterState& state, bool is_current,
+                                  std::uint64_t random) {
+  RecoveryPlan plan;
+  plan.evidence = is_current ? RecoveryEvidence::kQuorum : RecoveryEvidence::kNone;
+  plan.snapshot = skip_counters(state, state.get_map(), {}, plan.evidence, random);
+  return plan;
 }
 
 proto::OfferArchiveReply StateRecovery::handle_offer(proto::OfferArchiveRequest request,
-                                                     const proto::CommitHistory& stale_commits,
-                                                     bool is_ahead) {
+                                                     const proto::CommitHistory& stale_commits) {
+  stale_commits_ = stale_commits;
   Offer& offer = offers_[request.server_id()];
-  std::string& content = offer.received_content;
-  const std::uint64_t sequence = request.known_state().archive_sequence();
-  if (request.offset_bytes() == content.size() &&
-      sequence == offer.request.known_state().archive_sequence()) {
-    content += request.content();
-  } else {
-    content.clear();
+  proto::OfferArchiveReply reply;
+  if (request.known_state().archive_sequence() == 0 ||
+      (archive_ && rank_archive(request) <= rank_archive(get_last_commit(archive_->get_commits()),
+                                                         archive_->get_change_sequence()))) {
+    offer.download = {};
+  } else if (auto state = offer.download.add_piece(request, reply); state && *state) {
+    archive_ = std::move(**state);
   }
   request.clear_content();
   offer.request = std::move(request);
-  offer.has_lost_commit = !supersedes_commit(stale_commits, offer.request.known_state().commit());
-  has_offer_ahead_ |= is_ahead;
-
-  // Blank servers form a new cluster in a wiped etcd, whose sequence may pass that of the real one.
-  bool has_lost_archive =
-      std::ranges::any_of(offer.request.report().disks(), [&](const proto::CommitDisk& disk) {
-        return !supersedes_commit(stale_commits, disk.archive_commit());
-      });
-  // Before the upgrade is finalized, there are no commit ids.
-  has_lost_archive |= is_ahead && !offer.request.known_state().has_commit();
-  // Within one cluster the sequence decides, because the lost commit may be an unconfirmed one.
-  if (archive_ && find_known_offer(static_cast<ServerId>(offer.request.server_id())) != nullptr) {
-    has_lost_archive |= archive_rank_.first;
-    archive_rank_.first = has_lost_archive;
-  }
-  proto::OfferArchiveReply reply;
-  if (sequence == 0 || std::pair(has_lost_archive, sequence) <= archive_rank_) {
-    content = {};
-  } else if (content.size() < offer.request.size_bytes()) {
-    reply.set_next_offset_bytes(content.size());
-  } else if (Result<ClusterState> state = load_state(std::exchange(content, {}))) {
-    archive_ = std::move(*state);
-    archive_rank_ = {has_lost_archive, archive_->get_change_sequence()};
-  }
   return reply;
 }
 
@@ -209,9 +213,18 @@ proto::RecoverClusterReply StateRecovery::check_request(const proto::RecoverClus
       return reply;
     }
   }
-  if (!request.has_outage_token() || request.outage_token() != outage_token) {
-    reply.set_refusal_reason(describe_uncertainty());
+  const RecoveryEvidence evidence = assess_evidence();
+  reply.set_may_be_outdated(evidence == RecoveryEvidence::kNone);
+  const bool is_confirmed = request.has_outage_token() && request.outage_token() == outage_token &&
+                            (!reply.may_be_outdated() || request.accepts_outdated_archive());
+  if (evidence != RecoveryEvidence::kAllVoters && !is_confirmed) {
+    const std::string missing = describe_missing_voters();
+    reply.set_refusal_reason(missing.empty() ? describe_later_state(false) : missing);
     reply.set_outage_token(outage_token);
+  } else if (reply.may_be_outdated() && !archive_->is_enabled(Feature::kProvenRecovery)) {
+    reply.set_refusal_reason(
+        "the best copy is from before the upgrade was finalized, and may be outdated; start more "
+        "servers, or recover with the previous release if the upgrade was never finalized");
   }
   reply.set_was_recovered(reply.refusal_reason().empty());
   reply.set_volume_count(archive_->get_volume_ids().size());
@@ -254,51 +267,75 @@ absl::btree_set<ServerId> StateRecovery::list_voters() const {
   return server_ids;
 }
 
-std::string StateRecovery::describe_uncertainty() const {
+bool StateRecovery::has_intact_offer(ServerId server_id) const {
+  const Offer* offer = find_known_offer(server_id);
+  // Release 0.1.0 stored no commit ids.
+  return offer != nullptr && (archive_->get_commits().terms().empty() ||
+                              !select_intact_disks(*archive_, offer->request.report(),
+                                                   offer->request.known_state().has_commit())
+                                   .empty());
+}
+
+std::string StateRecovery::describe_missing_voters() const {
   std::vector<ServerId> silent_ids;
   for (const ServerId server_id : list_voters()) {
-    const Offer* offer = find_value(offers_, server_id);
-    if (offer == nullptr) {
+    if (!offers_.contains(server_id)) {
       silent_ids.push_back(server_id);
-    } else if (const proto::CommitReport& report = offer->request.report();
-               archive_->is_finalized()
-                   ? select_intact_disks(*archive_, report, report.known_state().has_commit())
-                         .empty()
-                   : report.known_state().has_commit() && find_known_offer(server_id) == nullptr) {
+    } else if (!has_intact_offer(server_id)) {
       return fmt::format("server {} has lost its disks, which may have held a later copy",
                          server_id);
     }
   }
-  if (!silent_ids.empty()) {
-    silent_ids.resize(std::min(silent_ids.size(), kMaxListedServers));
-    return fmt::format("servers {} have not reported, and may hold a later copy",
-                       fmt::join(silent_ids, ", "));
-  }
+  silent_ids.resize(std::min(silent_ids.size(), kMaxListedServers));
+  return silent_ids.empty() ? ""
+                            : fmt::format("servers {} have not reported, and may hold a later copy",
+                                          fmt::join(silent_ids, ", "));
+}
+
+std::string StateRecovery::describe_later_state(bool includes_commits) const {
   for (const auto& [server_id, offer] : offers_) {
     const proto::KnownState& known = offer.request.known_state();
-    const bool is_unknown = offer.has_lost_commit &&
-                            !archive_->get_servers().contains(static_cast<ServerId>(server_id));
-    if (is_unknown || archive_->is_behind(known) ||
-        offer.request.report().archived_sequence() > archive_->get_change_sequence()) {
+    if (known.commit().history_id().founding_id() >
+        archive_->get_commits().history_id().founding_id()) {
+      continue;
+    }
+    const bool is_unknown = !archive_->get_servers().contains(static_cast<ServerId>(server_id));
+    if (archive_->is_behind(known) ||
+        offer.request.report().archived_sequence() > archive_->get_change_sequence() ||
+        ((includes_commits || is_unknown) &&
+         may_follow_later_change(known.commit(), archive_->get_commits(), stale_commits_))) {
       return fmt::format("server {} knows a later state (epoch={}) than the best copy (epoch={})",
                          server_id, known.epoch(), archive_->get_map().epoch);
     }
   }
-  return has_offer_ahead_ ? ""
-                          : "no server that knows a later state than etcd has reported, so the "
-                            "best copy may be that of a new cluster in the wiped etcd";
+  return "";
+}
+
+RecoveryEvidence StateRecovery::assess_evidence() const {
+  // Some witness has archived each change, so with all of them a later commit id is of no change.
+  if (describe_missing_voters().empty() && describe_later_state(false).empty()) {
+    return RecoveryEvidence::kAllVoters;
+  }
+  const auto has_reported = [this](ServerId server_id) { return has_intact_offer(server_id); };
+  return intersects_every_quorum(archive_->get_commits(), has_reported) &&
+                 describe_later_state(!is_mutated("recovery_proof_ignores_commits")).empty()
+             ? RecoveryEvidence::kQuorum
+             : RecoveryEvidence::kNone;
 }
 
 RecoveryPlan StateRecovery::plan_recovery(const ClusterState& stale_state, std::uint64_t random) {
   RecoveryPlan plan;
-  if (describe_uncertainty().empty()) {
+  plan.evidence = assess_evidence();
+  plan.source_commits = archive_->get_commits();
+  if (plan.evidence != RecoveryEvidence::kNone) {
     plan.expected_commits.emplace();
     for (const ServerId server_id : list_voters()) {
-      (*plan.expected_commits)[server_id] = offers_.at(server_id).request.known_state().commit();
+      if (has_intact_offer(server_id)) {
+        (*plan.expected_commits)[server_id] = offers_.at(server_id).request.known_state().commit();
+      }
     }
   }
   proto::KnownState latest;
-  bool has_stored_commit = false;
   for (const auto& [server_id, offer] : offers_) {
     const proto::KnownState& known = offer.request.known_state();
     latest.set_epoch(std::max(latest.epoch(), known.epoch()));
@@ -306,25 +343,18 @@ RecoveryPlan StateRecovery::plan_recovery(const ClusterState& stale_state, std::
         std::max(latest.generation_revision(), known.generation_revision()));
     latest.set_archive_sequence(
         std::max({latest.archive_sequence(), known.archive_sequence(), known.commit().sequence()}));
-    // The commit of a blank server is that of a new cluster in the wiped etcd.
-    has_stored_commit |=
-        known.has_commit() && find_known_offer(static_cast<ServerId>(server_id)) != nullptr;
-  }
-  ChangeDraft draft(*archive_);
-  // A server that has stored the finalizing commit would refuse an unfinalized state for good.
-  if (has_stored_commit && !archive_->is_finalized()) {
-    finalize_upgrade(draft);
-    draft.set_commit_sets(select_commit_sets(
-        *archive_, {}, [this](ServerId server_id) { return offers_.contains(server_id); }));
-    KOBALT_CHECK(archive_->apply_change(std::move(draft).build_change()).has_value());
   }
   repeat_lost_deletions();
-  fence_foreign_volumes(stale_state);
+  delete_second_cluster(stale_state);
   ClusterMap map = archive_->get_map();
   for (auto& [server_id, entry] : map.servers) {
-    entry.incarnation = select_incarnation(stale_state, server_id);
+    // Lost changes may have issued further incarnations to a server that has not reported.
+    const Offer* offer = find_known_offer(server_id);
+    entry.incarnation = offer == nullptr
+                            ? entry.incarnation + kIncarnationGap
+                            : std::max(entry.incarnation, offer->request.incarnation());
   }
-  plan.snapshot = skip_counters(*archive_, std::move(map), latest, !plan.expected_commits, random);
+  plan.snapshot = skip_counters(*archive_, std::move(map), latest, plan.evidence, random);
   adopt_disks(plan.snapshot);
   return plan;
 }
@@ -339,30 +369,6 @@ const StateRecovery::Offer* StateRecovery::find_known_offer(ServerId server_id) 
   const bool has_known_disk = std::ranges::any_of(offer->request.disks(), is_known) ||
                               std::ranges::any_of(offer->request.report().disks(), is_known);
   return has_known_disk ? offer : nullptr;
-}
-
-/// A blank server that has registered in a wiped etcd would otherwise pass for the archive's
-/// incarnation of the same number, and count in quorums. Now it restarts, and follows rule R10.
-Incarnation StateRecovery::select_incarnation(const ClusterState& stale_state,
-                                              ServerId server_id) const {
-  const Incarnation archived = archive_->get_map().servers.at(server_id).incarnation;
-  const Offer* offer = find_value(offers_, server_id);
-  const auto is_unknown = [&](const proto::DiskState& disk) {
-    return !has_disk(archive_->get_servers().at(server_id), disk.disk_id());
-  };
-  if (offer == nullptr) {
-    const ServerEntry* stale_entry = find_value(stale_state.get_map().servers, server_id);
-    const bool is_impersonated =
-        stale_entry != nullptr && stale_entry->incarnation == archived &&
-        std::ranges::all_of(stale_state.get_servers().at(server_id).disks(), is_unknown);
-    // Release 0.1.0 erases a disk that lacks the very incarnation of the map.
-    return archive_->is_finalized() || is_impersonated ? archived + kIncarnationGap : archived;
-  }
-  const Incarnation offered = offer->request.incarnation();
-  const bool is_foreign =
-      find_known_offer(server_id) == nullptr ||
-      (offered == archived && std::ranges::any_of(offer->request.disks(), is_unknown));
-  return std::max(archived, offered) + (is_foreign ? kIncarnationGap : 0);
 }
 
 void StateRecovery::repeat_lost_deletions() {
@@ -394,25 +400,15 @@ void StateRecovery::repeat_lost_deletions() {
   KOBALT_CHECK(archive_->apply_change(std::move(draft).build_change()).has_value());
 }
 
-void StateRecovery::fence_foreign_volumes(const ClusterState& stale_state) {
-  const auto has_archived_disk = [this](const auto& server) {
-    const proto::ServerRecord* record = find_value(archive_->get_servers(), server.first);
-    return record != nullptr && std::ranges::any_of(server.second.disks(), [&](const auto& disk) {
-             return has_disk(*record, disk.disk_id());
-           });
-  };
-  if (stale_state.get_volumes().empty() ||
-      std::ranges::any_of(stale_state.get_servers(), has_archived_disk)) {
+void StateRecovery::delete_second_cluster(const ClusterState& stale_state) {
+  if (stale_state.get_commits().history_id().founding_id() <=
+      archive_->get_commits().history_id().founding_id()) {
     return;
   }
   ChangeDraft draft(*archive_);
-  LeaseTable leases({}, {});
   for (const auto& [volume_id, encoded] : stale_state.get_encoded_volumes()) {
-    const Generation generation = stale_state.get_volumes().at(volume_id).generation();
-    if (const proto::VolumeRecord* volume = draft.find_volume(volume_id); volume == nullptr) {
+    if (draft.find_volume(volume_id) == nullptr) {
       put_tombstone(draft, volume_id);
-    } else if (generation != 0 && generation >= volume->generation()) {
-      fence_generations(draft, leases, *volume, generation);
     }
   }
   KOBALT_CHECK(archive_->apply_change(std::move(draft).build_change()).has_value());

@@ -39,8 +39,8 @@ class StateRecoveryTest : public MonitorFixture {
     }
   }
 
-  ClusterState recover_state(const ClusterState& stale_state = {}) {
-    return load_state(encode_change(recovery.plan_recovery(stale_state, 1).snapshot)).value();
+  ClusterState recover_state() {
+    return load_state(encode_change(recovery.plan_recovery({}, 1).snapshot)).value();
   }
 
   /// Adds volume 1 with a snapshot of layer 0 and one of the layers 0 and 1.
@@ -94,19 +94,12 @@ TEST_F(StateRecoveryTest, AdoptsLostRegistrationOfKnownServer) {
   EXPECT_EQ(recovered.get_servers().at(1).disks_size(), 2);
 }
 
-TEST_F(StateRecoveryTest, ArchiveOfClusterInWipedEtcdLosesDespiteHigherSequence) {
-  proto::CommitHistory stale_commits;
-  stale_commits.add_terms()->set_term_id(7);
-  stale_commits.mutable_terms(0)->set_sequence(100);
-  const auto send_in_term = [&](proto::OfferArchiveRequest offer, std::uint64_t term_id) {
-    proto::CommitId& commit = *offer.mutable_report()->mutable_disks(0)->mutable_archive_commit();
-    commit.set_term_id(term_id);
-    commit.set_sequence(state.get_sequence());
-    send_archive(offer, stale_commits);
-  };
-  send_in_term(make_offer(3, 3), 8);
+TEST_F(StateRecoveryTest, ArchiveOfSecondFoundingLosesDespiteHigherSequence) {
+  send_archive(make_offer(3, 3));
   add_volume();
-  send_in_term(make_offer(1, kBlankDiskId), 7);
+  proto::OfferArchiveRequest offer = make_offer(1, kBlankDiskId);
+  offer.mutable_known_state()->mutable_commit()->mutable_history_id()->set_founding_id(1);
+  send_archive(offer);
   EXPECT_TRUE(recover_state().get_volumes().empty());
 }
 
@@ -174,23 +167,6 @@ TEST_F(StateRecoveryTest, CloneOfDeletedSnapshotWasFlattened) {
   const ClusterState recovered = recover_state();
   EXPECT_TRUE(recovered.get_volumes().at(2).origins().empty());
   EXPECT_EQ(recovered.get_volumes().at(1).snapshots_size(), 1);
-}
-
-TEST_F(StateRecoveryTest, SilentBlankServerMustRegisterAgainBeforeFinalization) {
-  const auto build_state = [&](std::uint64_t first_disk_id) {
-    proto::StateChange snapshot = state.build_snapshot();
-    snapshot.clear_schema_version();
-    snapshot.clear_commit_history();
-    snapshot.mutable_servers(0)->mutable_disks(0)->set_disk_id(first_disk_id);
-    return load_state(encode_change(snapshot)).value();
-  };
-  const ClusterState stale_state = build_state(kBlankDiskId);
-  state = build_state(1);
-  ASSERT_FALSE(state.is_finalized());
-  send_archive(make_offer(3, 3));
-  const ClusterState recovered = recover_state(stale_state);
-  EXPECT_GT(recovered.get_map().servers.at(1).incarnation, 1);
-  EXPECT_EQ(recovered.get_map().servers.at(2).incarnation, 1);
 }
 
 }  // namespace

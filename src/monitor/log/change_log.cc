@@ -41,10 +41,9 @@ void ChangeLog::append_bytes(std::string bytes, Task completion) {
   if (!bytes.empty()) {
     appended_bytes_ += bytes.size();
     write_next_page({.bytes = std::move(bytes), .completion = std::move(completion)});
-  } else if (is_keepalive_due()) {
-    swap_head({}, std::move(completion));
   } else {
-    confirm_head(std::move(completion));
+    // A paused etcd member can answer a linearizable read with an old value, but commits no write.
+    swap_head({}, std::move(completion));
   }
 }
 
@@ -124,19 +123,6 @@ void ChangeLog::write_next_page(PageWrite write) {
     head_.set_schema_version(static_cast<std::uint32_t>(*next_schema_));
   }
   swap_head(std::move(transaction), std::move(write.completion));
-}
-
-void ChangeLog::confirm_head(Task completion) {
-  auto handle_head = [this, completion = std::move(completion)](Result<std::string> value) mutable {
-    if (!value) {
-      swap_head({}, std::move(completion));
-    } else if (*value == head_value_) {
-      completion();
-    } else {
-      failure_handler_(make_deposed_error());
-    }
-  };
-  context_.layout.read_head(context_.store, lifetime_.guard(std::move(handle_head)));
 }
 
 void ChangeLog::swap_head(Transaction transaction, Task completion) {

@@ -68,7 +68,6 @@ class ChangeLog {
 
   void drop_pages_before_checkpoint(Transaction& transaction);
   void write_next_page(PageWrite write);
-  void confirm_head(Task completion);
   /// Commits `transaction` together with `head_`.
   void swap_head(Transaction transaction, Task completion);
   void send_transaction();

@@ -108,6 +108,12 @@ class ChangeDraft {
     *change_.mutable_rebuild_progress() = progress;
   }
   void set_commit_sets(proto::CommitSets sets) { *change_.mutable_commit_sets() = std::move(sets); }
+  void set_history_id(const proto::HistoryId& id) { *change_.mutable_history_id() = id; }
+  [[nodiscard]] const proto::LostChanges& get_lost_changes() const {
+    return change_.has_lost_changes() ? change_.lost_changes()
+                                      : state_.get_commits().lost_changes();
+  }
+  void set_lost_changes(const proto::LostChanges& lost) { *change_.mutable_lost_changes() = lost; }
 
   [[nodiscard]] bool has_edits() const;
 

@@ -307,6 +307,9 @@ std::uint64_t ClusterState::get_name_release_sequence(const std::string& name) c
 }
 
 void ClusterState::index_volume(const proto::VolumeRecord& volume, bool is_added) {
+  if (volume.first_unverified_layer() != 0) {
+    set_membership(catalog_totals_.unverified_ids, volume.volume_id(), is_added);
+  }
   if (volume.has_trash()) {
     set_membership(trash_, {volume.name(), volume.volume_id()}, is_added);
     set_membership(trash_expiries_,

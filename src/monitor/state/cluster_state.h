@@ -45,6 +45,8 @@ struct CatalogTotals {
   /// Without the trash.
   std::uint64_t provisioned_bytes = 0;
   std::uint64_t attached_count = 0;
+  /// See catalog/unverified_volumes.h.
+  absl::btree_set<VolumeId> unverified_ids;
   absl::btree_map<std::string, int> gateway_volume_counts;
   AttachmentIndex attachments;
   /// The size of their records in the log.

@@ -16,7 +16,11 @@ bool is_same_commit(const proto::CommitId& left, const proto::CommitId& right) {
 }
 
 proto::CommitId get_last_commit(const proto::CommitHistory& history) {
-  return history.terms().empty() ? proto::CommitId() : *history.terms().rbegin();
+  proto::CommitId commit = history.terms().empty() ? proto::CommitId() : *history.terms().rbegin();
+  if (history.has_history_id()) {
+    *commit.mutable_history_id() = history.history_id();
+  }
+  return commit;
 }
 
 bool lists_commit(const proto::CommitHistory& history, const proto::CommitId& commit) {
@@ -28,8 +32,9 @@ bool lists_commit(const proto::CommitHistory& history, const proto::CommitId& co
 }
 
 bool supersedes_commit(const proto::CommitHistory& history, const proto::CommitId& commit) {
-  return commit.sequence() == 0 || commit.sequence() < history.first_sequence() ||
-         lists_commit(history, commit);
+  return commit.sequence() == 0 ||
+         (commit.history_id().founding_id() >= history.history_id().founding_id() &&
+          (commit.sequence() < history.first_sequence() || lists_commit(history, commit)));
 }
 
 void append_commit(proto::CommitHistory& history, const proto::StateChange& change,
@@ -47,6 +52,12 @@ void append_commit(proto::CommitHistory& history, const proto::StateChange& chan
     return;
   }
   history.set_change_sequence(change.sequence());
+  if (change.has_history_id()) {
+    *history.mutable_history_id() = change.history_id();
+  }
+  if (change.has_lost_changes()) {
+    *history.mutable_lost_changes() = change.lost_changes();
+  }
   history.mutable_new_disk_ids()->Assign(new_disk_ids.begin(), new_disk_ids.end());
   // A leader on a state of version 1 asks a majority, which the migrating commit must intersect.
   *history.mutable_previous_sets() = is_first ? change.commit_sets() : history.sets();

@@ -18,7 +18,7 @@ proto::CommitId get_last_commit(const proto::CommitHistory& history);
 bool lists_commit(const proto::CommitHistory& history, const proto::CommitId& commit);
 
 /// Returns whether a server may replace `commit` by the last one of the history: it is listed, or
-/// precedes a listed commit that has taken effect.
+/// precedes a listed commit that has taken effect. No commit of an earlier founding is replaced.
 bool supersedes_commit(const proto::CommitHistory& history, const proto::CommitId& commit);
 
 /// Adds `change`, which registers the disks `new_disk_ids`. Requires a nonzero sequence.

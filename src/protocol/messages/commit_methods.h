@@ -25,4 +25,10 @@ inline constexpr Method<proto::CommitReport, proto::CommitOrder> kPollCommits{18
 inline constexpr Method<proto::RecoverClusterRequest, proto::RecoverClusterReply> kOverrideQuorum{
     181};
 
+/// Lets servers register in an empty etcd. Has no effect on a cluster that is founded.
+inline constexpr Method<proto::Empty, proto::Empty> kFoundCluster{168};
+
+/// Makes volumes usable that a recovery has left unverified.
+inline constexpr Method<proto::AcceptVolumesRequest, proto::AcceptVolumesReply> kAcceptVolumes{169};
+
 }  // namespace kobalt

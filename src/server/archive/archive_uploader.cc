@@ -91,6 +91,8 @@ void ArchiveUploader::read_piece(std::uint64_t offset_bytes) {
        offer = std::move(offer)](const Result<ChunkFragment>& blocks) mutable {
         if (!blocks || blocks->checksums.size() != range.block_count) {
           spdlog::error("the archive is unreadable at offset_bytes={}", offer.offset_bytes());
+          offer.set_is_unreadable(true);
+          send_offer(offer);
           return;
         }
         offer.set_content(std::string(to_string_view(blocks->data.get_span().first(size_bytes))));

@@ -25,8 +25,14 @@ bool is_archive_damaged(const Result<void>& result) {
 }  // namespace
 
 CommitVoter::CommitVoter(EventLoop& loop, ServerId server_id, const DiskList& disks,
-                         MonitorChannel& monitors, const ClusterView& view)
-    : server_id_(server_id), disks_(disks), monitors_(monitors), view_(view), timer_(loop) {
+                         MonitorChannel& monitors, const ClusterView& view,
+                         ArchiveUploader& uploader)
+    : server_id_(server_id),
+      disks_(disks),
+      monitors_(monitors),
+      view_(view),
+      uploader_(uploader),
+      timer_(loop) {
   timer_.start({}, [this] { send_poll(); });
 }
 
@@ -63,6 +69,9 @@ void CommitVoter::finish_order(const Result<void>& result) {
   if (!result) {
     spdlog::debug("no commit was stored: {}", result.error().message);
     copy_ = {};
+  }
+  if (get_error_code(result) == ErrorCode::kStaleMonitors) {
+    uploader_.offer_archive();
   }
   timer_.start(result ? Duration::zero() : kRetryDelay, [this] { send_poll(); });
 }

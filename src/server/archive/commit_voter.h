@@ -4,6 +4,7 @@
 #include "io/timer.h"
 #include "protocol/messages/commit.pb.h"
 #include "protocol/rpc/monitor_channel.h"
+#include "server/archive/archive_uploader.h"
 #include "server/cluster_view.h"
 #include "server/disk/disk.h"
 
@@ -16,7 +17,7 @@ class CommitVoter {
  public:
   /// The references outlive the voter.
   CommitVoter(EventLoop& loop, ServerId server_id, const DiskList& disks, MonitorChannel& monitors,
-              const ClusterView& view);
+              const ClusterView& view, ArchiveUploader& uploader);
 
  private:
   struct Copy {
@@ -37,6 +38,7 @@ class CommitVoter {
   const DiskList& disks_;
   MonitorChannel& monitors_;
   const ClusterView& view_;
+  ArchiveUploader& uploader_;
   /// The incomplete copy in the spare slot.
   Copy copy_;
   Timer timer_;

@@ -1,0 +1,201 @@
+#include "monitor/catalog/unverified_volumes.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/mutation.h"
+#include "monitor/catalog/attachments.h"
+#include "monitor/catalog/sharing.h"
+#include "monitor/catalog/snapshots.h"
+#include "monitor/catalog/volume_deletion.h"
+#include "monitor/catalog/volume_record.h"
+#include "protocol/messages/layer_codec.h"
+
+namespace kobalt {
+namespace {
+
+void include_lost_layers(proto::VolumeRecord& volume) {
+  LayerSet layers = decode_layer_set(volume.layers());
+  layers.add_range({layers.get_top(), layers.get_top() + kPerVolumeGap});
+  *volume.mutable_layers() = encode_layer_set(layers);
+  volume.set_settings_revision(volume.settings_revision() + kPerVolumeGap);
+  volume.set_is_clean(false);
+  volume.set_has_fenced_lease(true);
+  // A lost change may have restored it, so only an operator may purge it.
+  if (volume.has_trash()) {
+    volume.set_trash_expiry_nanoseconds(Duration::max().count());
+  }
+}
+
+void accept_volume(ChangeDraft& draft, proto::VolumeRecord volume) {
+  draft.log_action({"volume.accept", volume.name(), {}, volume.volume_id()});
+  volume.clear_first_unverified_layer();
+  update_layer_map(volume, draft.allocate_revision());
+  record_command(draft, volume, 0);
+  draft.put_volume(std::move(volume));
+}
+
+/// A later archive could otherwise delete a snapshot that an accepted clone reads.
+Result<void> check_origin_verified(const ChangeDraft& draft, const proto::VolumeRecord& volume) {
+  return volume.origins().empty()
+             ? Result<void>()
+             : check_verified(*draft.find_volume(volume.origins(0).volume_id()));
+}
+
+Result<std::vector<VolumeId>> select_volumes(const ChangeDraft& draft, const std::string& name) {
+  if (name.empty()) {
+    const auto& volume_ids = draft.get_state().get_catalog_totals().unverified_ids;
+    return std::vector<VolumeId>(volume_ids.begin(), volume_ids.end());
+  }
+  return load_volume(draft, name).and_then([&](const proto::VolumeRecord& volume) {
+    return check_origin_verified(draft, volume).map([&] {
+      return std::vector<VolumeId>{volume.volume_id()};
+    });
+  });
+}
+
+/// Returns null unless the volume exists and is unverified.
+const proto::VolumeRecord* find_unverified_volume(const ChangeDraft& draft, VolumeId volume_id) {
+  const proto::VolumeRecord* volume = draft.find_volume(volume_id);
+  return volume != nullptr && is_unverified(*volume) ? volume : nullptr;
+}
+
+/// Adds `increment` to the clone count of the origin of `volume`. Returns false if it is deleted.
+bool count_clone(ChangeDraft& draft, const proto::VolumeRecord& volume, int increment) {
+  if (volume.origins().empty()) {
+    return true;
+  }
+  const proto::VolumeRecord* found = draft.find_volume(volume.origins(0).volume_id());
+  proto::VolumeRecord parent = found == nullptr ? proto::VolumeRecord() : *found;
+  for (proto::SnapshotRecord& snapshot : *parent.mutable_snapshots()) {
+    if (get_snapshot_id(snapshot.layers()) == get_snapshot_id(volume.origins(0).layers())) {
+      snapshot.mutable_info()->set_clone_count(snapshot.info().clone_count() + increment);
+      draft.put_volume(std::move(parent));
+      return true;
+    }
+  }
+  return false;
+}
+
+/// Returns the names of the volumes that adopt_volumes leaves as they are.
+absl::btree_set<std::string> list_verified_names(const ChangeDraft& draft) {
+  absl::btree_set<std::string> names;
+  for (const auto& [name, volume_id] : draft.get_state().get_volume_ids()) {
+    if (find_unverified_volume(draft, volume_id) == nullptr) {
+      names.insert(name);
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+void skip_generations(proto::VolumeRecord& volume, std::uint64_t sequence) {
+  volume.set_min_next_generation(std::max(volume.generation(), volume.min_next_generation()) +
+                                 kPerVolumeGap);
+  volume.set_command_sequence(sequence);
+}
+
+void assume_unarchived_changes(ChangeDraft& draft, proto::VolumeRecord volume) {
+  include_lost_layers(volume);
+  if (!is_unverified(volume)) {
+    update_layer_map(volume, draft.allocate_revision());
+  }
+  draft.put_volume(std::move(volume));
+}
+
+void mark_unverified(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume) {
+  if (!is_unverified(volume) && !is_mutated("recovery_trusts_outdated_catalog")) {
+    volume.set_first_unverified_layer(get_top_layer(volume.layers()) + 1);
+  }
+  include_lost_layers(volume);
+  if (volume.has_layer_map()) {
+    volume.mutable_layer_map()->set_revision(draft.allocate_revision());
+  }
+  volume.clear_standby();
+  remove_holder(volume);
+  // A guest that a lost change has fenced may know the archived address.
+  volume.clear_access_token();
+  const Generation generation = volume.generation();
+  fence_generations(draft, leases, std::move(volume), generation);
+}
+
+Result<proto::AcceptVolumesReply> accept_volumes(ChangeDraft& draft,
+                                                 const proto::AcceptVolumesRequest& request) {
+  proto::AcceptVolumesReply reply;
+  if (draft.has_command(request.request_token())) {
+    return reply;
+  }
+  Result<std::vector<VolumeId>> volume_ids = select_volumes(draft, request.name());
+  if (!volume_ids) {
+    return forward_error(volume_ids);
+  }
+  std::erase_if(*volume_ids,
+                [&](VolumeId id) { return find_unverified_volume(draft, id) == nullptr; });
+  for (const VolumeId volume_id : *volume_ids) {
+    if (const Result<void> validity =
+            check_not_superseded(draft, *draft.find_volume(volume_id), request.known_sequence());
+        !validity) {
+      return forward_error(validity);
+    }
+  }
+  for (const VolumeId volume_id : *volume_ids) {
+    accept_volume(draft, *draft.find_volume(volume_id));
+  }
+  if (proto::LostChanges lost = draft.get_lost_changes();
+      request.name().empty() && !lost.ranges().empty() &&
+      request.known_sequence() >= lost.ranges().rbegin()->recovery_sequence()) {
+    lost.set_is_accepted(true);
+    draft.set_lost_changes(lost);
+  }
+  draft.add_command(request.request_token());
+  reply.set_accepted_count(volume_ids->size());
+  return reply;
+}
+
+void adopt_volumes(ChangeDraft& draft, LeaseTable& leases, const ClusterState& archive) {
+  KOBALT_CHECK(!draft.has_edits());
+  const ClusterState& state = draft.get_state();
+  absl::btree_set<std::string> used_names = list_verified_names(draft);
+  // A clone has a higher id than its origin, which it releases first and refers to last.
+  for (const VolumeId volume_id : std::views::reverse(state.get_catalog_totals().unverified_ids)) {
+    const proto::VolumeRecord volume = *draft.find_volume(volume_id);
+    const bool is_known = archive.get_volumes().contains(volume_id);
+    // A clone that the archive lacks is of a later history, and so is its origin's record.
+    if (count_clones(volume) > 0 || (!is_known && !archive.is_deleted(volume_id))) {
+      used_names.insert(volume.name());
+    } else if (is_known) {
+      count_clone(draft, volume, -1);
+    } else {
+      erase_volume(draft, leases, volume, "volume.delete");
+    }
+  }
+  for (const auto& [volume_id, encoded] : archive.get_encoded_volumes()) {
+    const proto::VolumeRecord* present = draft.find_volume(volume_id);
+    if (present == nullptr ? state.is_deleted(volume_id)
+                           : !is_unverified(*present) || count_clones(*present) > 0) {
+      continue;
+    }
+    proto::VolumeRecord volume = archive.get_volumes().at(volume_id);
+    const std::optional<proto::VolumeRecord> previous =
+        present == nullptr ? std::nullopt : std::optional(*present);
+    if (!count_clone(draft, volume, 1)) {
+      if (previous) {
+        count_clone(draft, *previous, 1);
+      }
+      continue;
+    }
+    for (proto::SnapshotRecord& snapshot : *volume.mutable_snapshots()) {
+      snapshot.mutable_info()->clear_clone_count();
+    }
+    for (int index = 0; !volume.has_trash() && !used_names.insert(volume.name()).second; ++index) {
+      volume.set_name(fmt::format("recovered-{}-{}", volume_id, index));
+    }
+    volume.set_generation(std::max(volume.generation(), previous ? previous->generation() : 0));
+    skip_generations(volume, draft.get_next_sequence());
+    draft.log_action({"volume.adopt", volume.name(), "from a later archive", volume_id});
+    mark_unverified(draft, leases, std::move(volume));
+  }
+}
+
+}  // namespace kobalt

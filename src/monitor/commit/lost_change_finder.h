@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+
+#include "monitor/catalog/lease_table.h"
+#include "monitor/commit/archive_download.h"
+#include "monitor/space/space_meter.h"
+#include "monitor/state/change_draft.h"
+
+namespace kobalt {
+
+/// Finds on the servers what a recovery from an outdated state has lost: later archives, whose
+/// volumes it takes over, and data that the catalog does not explain, which it reports.
+class LostChangeFinder {
+ public:
+  /// The references outlive the finder.
+  LostChangeFinder(EventLoop& loop, const ClusterState& state, SpaceMeter& space_meter);
+
+  /// Fails with kStaleMonitors while the server must send its archive before it may replace it.
+  [[nodiscard]] Result<void> check_archive_replaceable(const proto::CommitReport& report) const;
+  proto::OfferArchiveReply handle_offer(const proto::OfferArchiveRequest& offer);
+  /// Takes over one received archive, if there is any. `draft` has no edit yet.
+  void adopt_archive(ChangeDraft& draft, LeaseTable& leases);
+
+  void add_to_status(proto::ClusterStatus& status) const;
+
+ private:
+  /// Returns the index of the LostRange that contains `sequence`.
+  [[nodiscard]] std::optional<int> find_range(std::uint64_t sequence) const;
+  void start_survey();
+  /// Measures the first unverified volume whose id exceeds `previous_id`, and then the others.
+  void measure_next_volume(VolumeId previous_id);
+
+  const ClusterState& state_;
+  SpaceMeter& space_meter_;
+  std::map<std::uint32_t, ArchiveDownload> downloads_;
+  /// By the sequence of their last change. Each stays until its adoption has taken effect.
+  std::map<std::uint64_t, ClusterState> archives_;
+  absl::btree_set<std::uint32_t> unreadable_server_ids_;
+  absl::btree_set<VolumeId> unknown_volume_ids_;
+  absl::btree_set<VolumeId> changed_volume_ids_;
+  Timer survey_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace kobalt
