@@ -283,6 +283,7 @@ TEST_F(LateRequestTest, ConfirmedRecoveryDoesNotApplyToLaterOutage) {
   offer.set_content(state.encode_snapshot());
   recovery.handle_offer(offer);
   proto::RecoverClusterRequest request;
+  request.set_accepts_outdated_archive(true);
   request.set_outage_token(recovery.check_request(request, 7).outage_token());
   EXPECT_TRUE(recovery.check_request(request, 7).was_recovered());
   EXPECT_FALSE(recovery.check_request(request, 8).was_recovered());
