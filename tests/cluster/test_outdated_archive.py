@@ -45,7 +45,7 @@ def recovered(start_cluster):
 
     cluster.kill_processes("etcd-1", "monitor-1", *replica_names)
     shutil.rmtree(cluster.directory / "etcd-1")
-    cluster.try_start_processes("etcd-1", "monitor-1", outdated_name)
+    cluster.try_start_processes("etcd-1", "monitor-1", outdated_name, "--timeout=2s")
     cluster.wait_for_status_error("cluster recover")
     assert "--from-outdated-archive" in cluster.run_refused(*CONFIRMED_RECOVERY)
     assert cluster.query_json(*CONFIRMED_RECOVERY, "--from-outdated-archive")["may_be_outdated"]
@@ -61,7 +61,7 @@ def test_later_archive_restores_the_lost_records(recovered):
         ("snapshot", "delete", "disk@first"),
     ):
         assert "volume accept" in cluster.run_refused(*arguments)
-    cluster.try_start_processes(*replica_names)
+    cluster.try_start_processes(*replica_names, "--timeout=2s")
     wait_until(lambda: len(cluster.query_json("volume", "list")) == 3, "the volumes return")
     assert "unverified_volumes" in list_finding_kinds(cluster)
     assert "volume accept disk" in cluster.run_refused("volume", "accept", "clone")
@@ -77,7 +77,7 @@ def test_later_archive_restores_the_lost_records(recovered):
 def test_later_volume_is_renamed_if_its_name_was_reused(recovered):
     cluster, replica_names = recovered
     cluster.create_volume("later", MIB)
-    cluster.try_start_processes(*replica_names)
+    cluster.try_start_processes(*replica_names, "--timeout=2s")
     wait_until(lambda: len(cluster.query_json("volume", "list")) == 4, "the volumes return")
     cluster.run_kobalt("volume", "accept", "--all")
     assert export_values(cluster, "recovered-2-0") == [4, 0]

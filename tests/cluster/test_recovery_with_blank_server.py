@@ -28,7 +28,7 @@ def start_blank_servers_in_wiped_etcd(cluster, *names):
     shutil.rmtree(cluster.directory / "etcd-1")
     for name in names:
         delete_disks(cluster, name)
-    cluster.try_start_processes("etcd-1", "monitor-1", *names)
+    cluster.try_start_processes("etcd-1", "monitor-1", *names, "--timeout=2s")
     for name in names:
         wait_until(lambda name=name: "holds no cluster" in read_log(cluster, name), "a refusal")
 
@@ -50,7 +50,7 @@ def test_blank_server_founds_no_cluster(start_cluster):
     start_blank_servers_in_wiped_etcd(cluster, "server-4")
     assert cluster.get_status()["server_count"] == 0
     assert "no servers" in cluster.run_refused("volume", "create", "foreign", "--size=1M")
-    cluster.try_start_processes("server-1", "server-2", "server-3")
+    cluster.try_start_processes("server-1", "server-2", "server-3", "--timeout=2s")
     cluster.run_kobalt("cluster", "recover", "--timeout=5s", "--confirm-data-loss")
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
 
@@ -60,14 +60,14 @@ def test_recovery_does_not_restore_the_cluster_of_a_blank_server(start_cluster):
     create_detached_volume(cluster)
     intact_names = ("server-1", "server-2", "server-3")
     found_second_cluster(cluster, "server-4")
-    cluster.try_start_processes(*intact_names)
+    cluster.try_start_processes(*intact_names, "--timeout=2s")
     cluster.wait_for_status_error("cluster recover")
     cluster.kill_processes("monitor-1", *intact_names)
-    cluster.try_start_processes("monitor-1")
+    cluster.try_start_processes("monitor-1", "--timeout=2s")
     # The intact servers also refuse a state that is recovered from the second cluster.
     assert cluster.query_json("cluster", "recover")["volume_count"] == 0
 
-    cluster.try_start_processes(*intact_names)
+    cluster.try_start_processes(*intact_names, "--timeout=2s")
     cluster.wait_for_status_error("cluster recover")
     wait_until(
         lambda: "lost its disks" in cluster.run_refused("cluster", "recover", "--timeout=1s"),
@@ -104,7 +104,7 @@ def test_volume_of_a_wiped_etcd_reaches_no_recovered_volume(
         for name in exported_names
     ]
 
-    cluster.try_start_processes(*server_names.difference(blank_names))
+    cluster.try_start_processes(*server_names.difference(blank_names), "--timeout=2s")
     cluster.wait_for_status_error("cluster recover")
     cluster.run_kobalt("cluster", "recover", "--timeout=10s", "--confirm-data-loss")
     for name in blank_names:
@@ -113,7 +113,7 @@ def test_volume_of_a_wiped_etcd_reaches_no_recovered_volume(
     for handle in handles:
         with pytest.raises(nbd.Error):
             read_range(handle, 0, BLOCK_BYTES)
-    cluster.try_start_processes("gateway-1", *blank_names)
+    cluster.try_start_processes("gateway-1", *blank_names, "--timeout=2s")
     assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == NEW_BLOCK
 
 
