@@ -64,11 +64,12 @@ def test_recovery_does_not_restore_the_cluster_of_a_blank_server(start_cluster):
     cluster.wait_for_status_error("cluster recover")
     cluster.kill_processes("monitor-1", *intact_names)
     cluster.try_start_processes("monitor-1", "--timeout=2s")
-    # The intact servers also refuse a state that is recovered from the second cluster.
-    assert cluster.query_json("cluster", "recover")["volume_count"] == 0
+    wait_until(
+        lambda: "knows a later state" in cluster.run_refused("cluster", "recover", "--timeout=3s"),
+        "the copy of the blank server is refused",
+    )
 
     cluster.try_start_processes(*intact_names, "--timeout=2s")
-    cluster.wait_for_status_error("cluster recover")
     wait_until(
         lambda: "lost its disks" in cluster.run_refused("cluster", "recover", "--timeout=1s"),
         "the other servers have reported",

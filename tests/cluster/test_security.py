@@ -32,6 +32,8 @@ METHOD_REGISTER_SERVER = 101
 METHOD_HEARTBEAT = 102
 METHOD_DELETE_VOLUME = 123
 METHOD_SET_MEMBERSHIP = 142
+METHOD_FOUND_CLUSTER = 168
+METHOD_ACCEPT_VOLUMES = 169
 UNASSIGNED_METHOD = 99
 
 
@@ -90,6 +92,8 @@ def test_each_role_calls_only_its_own_methods(start_cluster):
         (monitor_address, METHOD_HEARTBEAT, {"server"}),
         (monitor_address, METHOD_DELETE_VOLUME, {"admin"}),
         (monitor_address, METHOD_SET_MEMBERSHIP, {"admin"}),
+        (monitor_address, METHOD_FOUND_CLUSTER, {"admin"}),
+        (monitor_address, METHOD_ACCEPT_VOLUMES, {"admin"}),
     ):
         frame = encode_request(method_id, malformed_metadata)
         codes = {role: call_as_role(cluster, address, role, frame) for role in ROLES}

@@ -77,7 +77,8 @@ RecoveryService::RecoveryService(EventLoop& loop, const ClusterState& state, Com
 
 Result<proto::OfferArchiveReply> RecoveryService::handle_offer(proto::OfferArchiveRequest request) {
   first_offer_time_ = first_offer_time_.value_or(loop_.get_time());
-  return archives_.handle_offer(std::move(request), quorum_.get_commits());
+  const bool is_ahead = quorum_.is_behind(request.known_state());
+  return archives_.handle_offer(std::move(request), quorum_.get_commits(), is_ahead);
 }
 
 void RecoveryService::recover_cluster(const proto::RecoverClusterRequest& request,

@@ -180,8 +180,10 @@ RecoveryPlan plan_quorum_override(const ClusterState& state, bool is_current,
 }
 
 proto::OfferArchiveReply StateRecovery::handle_offer(proto::OfferArchiveRequest request,
-                                                     const proto::CommitHistory& stale_commits) {
+                                                     const proto::CommitHistory& stale_commits,
+                                                     bool is_ahead) {
   stale_commits_ = stale_commits;
+  has_offer_ahead_ |= is_ahead;
   Offer& offer = offers_[request.server_id()];
   proto::OfferArchiveReply reply;
   if (request.known_state().archive_sequence() == 0 ||
@@ -218,8 +220,7 @@ proto::RecoverClusterReply StateRecovery::check_request(const proto::RecoverClus
   const bool is_confirmed = request.has_outage_token() && request.outage_token() == outage_token &&
                             (!reply.may_be_outdated() || request.accepts_outdated_archive());
   if (evidence != RecoveryEvidence::kAllVoters && !is_confirmed) {
-    const std::string missing = describe_missing_voters();
-    reply.set_refusal_reason(missing.empty() ? describe_later_state(false) : missing);
+    reply.set_refusal_reason(describe_uncertainty());
     reply.set_outage_token(outage_token);
   } else if (reply.may_be_outdated() && !archive_->is_enabled(Feature::kProvenRecovery)) {
     reply.set_refusal_reason(
@@ -311,9 +312,21 @@ std::string StateRecovery::describe_later_state(bool includes_commits) const {
   return "";
 }
 
-RecoveryEvidence StateRecovery::assess_evidence() const {
+std::string StateRecovery::describe_uncertainty() const {
+  if (std::string missing = describe_missing_voters(); !missing.empty()) {
+    return missing;
+  }
   // Some witness has archived each change, so with all of them a later commit id is of no change.
-  if (describe_missing_voters().empty() && describe_later_state(false).empty()) {
+  if (std::string later = describe_later_state(false); !later.empty()) {
+    return later;
+  }
+  return has_offer_ahead_ ? ""
+                          : "no server that knows a later state than etcd has reported, so the "
+                            "best copy may be that of a second founding";
+}
+
+RecoveryEvidence StateRecovery::assess_evidence() const {
+  if (describe_uncertainty().empty()) {
     return RecoveryEvidence::kAllVoters;
   }
   const auto has_reported = [this](ServerId server_id) { return has_intact_offer(server_id); };

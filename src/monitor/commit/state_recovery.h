@@ -39,9 +39,11 @@ RecoveryPlan plan_quorum_override(const ClusterState& state, bool is_current, st
 /// archive the state with which the cluster continues. Free of I/O.
 class StateRecovery {
  public:
-  /// `stale_commits` is the history of the state in etcd.
+  /// `stale_commits` is the history of the state in etcd. `is_ahead` says that the server holds
+  /// a change that this state lacks.
   proto::OfferArchiveReply handle_offer(proto::OfferArchiveRequest request,
-                                        const proto::CommitHistory& stale_commits = {});
+                                        const proto::CommitHistory& stale_commits = {},
+                                        bool is_ahead = false);
 
   /// Returns the reply to `request`, which has a refusal_reason unless plan_recovery may be
   /// called.
@@ -61,6 +63,7 @@ class StateRecovery {
   /// Each returns an empty string if there is nothing to describe.
   [[nodiscard]] std::string describe_missing_voters() const;
   [[nodiscard]] std::string describe_later_state(bool includes_commits) const;
+  [[nodiscard]] std::string describe_uncertainty() const;
   [[nodiscard]] RecoveryEvidence assess_evidence() const;
   [[nodiscard]] bool has_intact_offer(ServerId server_id) const;
   /// Returns a partition that the server has left by a move that the archive lacks.
@@ -77,6 +80,9 @@ class StateRecovery {
 
   absl::btree_map<std::uint32_t, Offer> offers_;
   proto::CommitHistory stale_commits_;
+  /// Until this holds, the server that has shown etcd to be stale has not reported, and all offers
+  /// may be of a second founding.
+  bool has_offer_ahead_ = false;
   std::optional<ClusterState> archive_;
 };
 
