@@ -165,7 +165,12 @@ def test_excluded_credential_gets_no_key_and_is_locked_out_only_by_force(fleet):
 
 def test_previous_gateway_may_get_its_key_before_the_monitors(fleet, previous):  # noqa: F811
     def is_gateway_listed():
-        return "gateway" in fleet.run_admin("credential", "list").stdout
+        """The terminated gateway stays listed for a while, with only the first key version."""
+        return any(
+            entry["credential_id"] == fleet.read_credential("hypervisor")["id"]
+            and (entry["state"], entry["newest_key_version"]) == ("up", 2)
+            for entry in json.loads(fleet.run_admin("credential", "list", "--json").stdout)
+        )
 
     fleet.load.finish_and_verify()
     fleet.run_kobalt("hypervisor", "volume", "detach", "disk")
