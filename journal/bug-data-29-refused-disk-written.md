@@ -38,6 +38,8 @@ No disk is taken over on a timeout. Another machine needs a clean stop, or `clus
 
 - A recorded stop alone proves nothing, because the stores still write, even the vote for that very commit. So the server then closes its disks, waits
   for their operations, and reports that in a second request.
+- The server counts as down from the first request, so a process that had been waiting for it exited between the two. It now waits 5 s for the
+  second. A server that is stopped during its recovery sends only the second.
 - Recording the confirmation in the monitors needs a commit quorum, which may need the moved servers. It is an argument of the server instead, and
   names the incarnation, so it lapses with the next registration.
 

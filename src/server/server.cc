@@ -9,7 +9,7 @@ namespace kobalt {
 namespace {
 
 constexpr Duration kStopTimeout = std::chrono::seconds(3);
-constexpr Duration kReleaseTimeout = std::chrono::milliseconds(500);
+constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
 constexpr Duration kReleasePollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
@@ -45,34 +45,42 @@ void Server::start_server(Callback<void> exit_callback) {
 }
 
 void Server::stop_server() {
-  if (is_exiting_ || !host_ || registrar_.is_registering() || host_->is_recovering()) {
+  if (is_exiting_ || !host_ || registrar_.is_registering()) {
     exit_server({});
     return;
   }
   is_exiting_ = true;
   const proto::StopServerRequest request = host_->build_stop_request();
+  const bool is_recovering = host_->is_recovering();
   host_.reset();
+  // Its next start must continue the recovery, so this is not recorded as a clean stop.
+  if (is_recovering) {
+    exit_timer_.start({}, [this, request] { release_disks(request); });
+    return;
+  }
   monitors_.call_method(
       kStopServer, request, kStopTimeout, [this, request](const Result<proto::Empty>& reply) {
         if (!reply) {
           spdlog::warn("the next start will recover, because no monitor recorded the stop: {}",
                        reply.error().message);
         }
-        if (reply && view_.is_enabled(Feature::kAwaitedMembers)) {
-          release_disks(request, context_.loop.get_time() + kReleaseTimeout);
-        } else {
-          exit_callback_({});
-        }
+        reply ? release_disks(request) : exit_callback_({});
       });
 }
 
-void Server::release_disks(proto::StopServerRequest request, TimePoint deadline) {
+void Server::release_disks(const proto::StopServerRequest& request) {
+  view_.is_enabled(Feature::kAwaitedMembers)
+      ? close_disks(request, context_.loop.get_time() + kReleaseTimeout)
+      : exit_callback_({});
+}
+
+void Server::close_disks(proto::StopServerRequest request, TimePoint deadline) {
   if (disks_.close_permanently()) {
     request.set_are_disks_released(true);
     monitors_.call_method(kStopServer, request, kReleaseTimeout,
                           [this](const Result<proto::Empty>& /*reply*/) { exit_callback_({}); });
   } else if (context_.loop.get_time() < deadline) {
-    exit_timer_.start(kReleasePollInterval, [=, this] { release_disks(request, deadline); });
+    exit_timer_.start(kReleasePollInterval, [=, this] { close_disks(request, deadline); });
   } else {
     exit_callback_({});
   }

@@ -37,9 +37,11 @@ class Server {
   void handle_registration(const Result<RegisteredIncarnation>& registration);
   void handle_disk_change();
   void exit_server(Result<void> result);
+  /// Exits, through close_disks if the monitors record a release.
+  void release_disks(const proto::StopServerRequest& request);
   /// Closes the disks, and exits. If their operations complete by `deadline`, it first tells the
   /// monitors that another machine may open them.
-  void release_disks(proto::StopServerRequest request, TimePoint deadline);
+  void close_disks(proto::StopServerRequest request, TimePoint deadline);
 
   RpcContext context_;
   ServerOptions options_;

@@ -17,6 +17,8 @@ constexpr Duration kBindTimeout = 2s;
 /// A wrong disk is reported after this time, even if no monitor answers.
 constexpr Duration kFirstQueryTimeout = 2s;
 constexpr Duration kRepeatedQueryTimeout = 15s;
+/// A server counts as down from its stop, and reports afterwards that it has closed its disks.
+constexpr Duration kReleaseWait = 5s;
 
 }  // namespace
 
@@ -57,11 +59,17 @@ void StartupGuard::query_monitors(Duration timeout) {
         if (!reply) {
           handle_error(reply.error());
         } else if (reply->is_other_machine_live()) {
+          release_deadline_ = context_.loop.get_time() + kReleaseWait;
           repeat_query(fmt::format("server_id={} is in use by the server at {}", options_.server_id,
                                    reply->other_machine_address()));
         } else if (reply->may_other_machine_write() &&
                    reply->incarnation() > options_.takeover_incarnation &&
                    !is_mutated("identity_takeover_on_timeout")) {
+          if (context_.loop.get_time() < release_deadline_) {
+            repeat_query(fmt::format("the server at {} has not closed its disks",
+                                     reply->other_machine_address()));
+            return;
+          }
           callback_(make_error(ErrorCode::kFailedPrecondition,
                                "server_id={0} belongs to the server at {1}, which has not stopped "
                                "cleanly and may still write to its disks; "

@@ -37,6 +37,8 @@ class StartupGuard {
   Callback<void> callback_;
   std::unique_ptr<Listener> listener_;
   bool has_inspected_paths_ = false;
+  /// Until then, the registered server may still be closing its disks.
+  TimePoint release_deadline_{};
   std::string logged_reason_;
   Timer retry_timer_;
   Lifetime lifetime_;

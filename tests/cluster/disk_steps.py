@@ -36,6 +36,10 @@ def get_command_line(cluster, name):
     return Path(f"/proc/{pid}/cmdline").read_text().rstrip("\0").split("\0")
 
 
+def get_takeover_option(cluster, name):
+    return f"--take-over-incarnation={cluster.list_servers()[name]['incarnation']}"
+
+
 @contextlib.contextmanager
 def run_server(command_line, log_path):
     with log_path.open("ab") as log, subprocess.Popen(command_line, stderr=log) as process:

@@ -16,6 +16,7 @@ from dev_cluster import TIMEOUT_SECONDS, run_command, wait_until
 FIXTURE_DIRECTORY = Path(__file__).parent / "format_fixtures"
 CLUSTER_OPTIONS = {"servers": 4, "disks": 2, "disk_size": "64M", "racks": 4, "partitions": 256}
 SERVER_NAMES = [f"server-{number + 1}" for number in range(CLUSTER_OPTIONS["servers"])]
+STOPPED_SERVER_NAMES, CRASHED_SERVER_NAMES = SERVER_NAMES[:2], SERVER_NAMES[2:]
 ALL_KEYS = {"key": b64encode(b"\0").decode(), "range_end": b64encode(b"\0").decode()}
 
 VOLUME_KEYS = (

@@ -15,8 +15,9 @@ from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, GIB, KIB, MIB, SECTOR_BYTES, D
 from format_fixture import (
     ALL_KEYS,
     CLUSTER_OPTIONS,
+    CRASHED_SERVER_NAMES,
     FIXTURE_DIRECTORY,
-    SERVER_NAMES,
+    STOPPED_SERVER_NAMES,
     call_etcd,
     read_catalog,
     save_fixture,
@@ -186,8 +187,8 @@ def generate_fixture(cluster, archive_path):
     manifest = {"catalog": read_catalog(cluster), "contents": writer.describe_contents()}
     # The volume `base` is still attached. Half of the servers stop cleanly.
     cluster.kill_processes("gateway-1")
-    cluster.stop_processes(*SERVER_NAMES[:2])
-    cluster.kill_processes(*SERVER_NAMES[2:], "monitor-1")
+    cluster.stop_processes(*STOPPED_SERVER_NAMES)
+    cluster.kill_processes(*CRASHED_SERVER_NAMES, "monitor-1")
     save_fixture(cluster, manifest, archive_path)
 
 

@@ -1,5 +1,6 @@
 """The present programs open the disks and etcd state of each release, and no unknown format."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -9,10 +10,13 @@ from concurrent.futures import ProcessPoolExecutor
 import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, run_command
+from disk_steps import get_command_line, get_takeover_option, run_server
 from format_fixture import (
     CLUSTER_OPTIONS,
+    CRASHED_SERVER_NAMES,
     FIXTURE_DIRECTORY,
     SERVER_NAMES,
+    STOPPED_SERVER_NAMES,
     call_etcd,
     load_fixture,
     read_catalog,
@@ -79,20 +83,39 @@ def load_first_release(cluster):
     return manifest
 
 
+@pytest.fixture
+def take_over_server():
+    """Returns a function that runs a crashed server at another address until the test ends."""
+    with contextlib.ExitStack() as stack:
+
+        def start_server(cluster, name, command_line):
+            arguments = [*command_line, get_takeover_option(cluster, name)]
+            stack.enter_context(run_server(arguments, cluster.directory / "logs" / f"{name}.log"))
+
+        yield start_server
+
+
 @pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.parametrize("catalog_source", ["etcd", "archive"])
-def test_cluster_of_a_release_opens_with_all_data(start_cluster, release, catalog_source):
+def test_cluster_of_a_release_opens_with_all_data(
+    start_cluster, take_over_server, release, catalog_source
+):
     cluster = start_cluster(**CLUSTER_OPTIONS)
+    command_lines = {name: get_command_line(cluster, name) for name in CRASHED_SERVER_NAMES}
     manifest = load_fixture(cluster, FIXTURE_DIRECTORY / f"{release}.tar.xz")
     if catalog_source == "etcd":
         for entry in manifest["etcd"]:
             call_etcd(cluster, "put", entry)
+        # Every server has moved to another address. Those that stopped cleanly need no option.
+        cluster.try_start_processes("monitor-1", *STOPPED_SERVER_NAMES, "gateway-1", "--timeout=1s")
+        for name, command_line in command_lines.items():
+            take_over_server(cluster, name, command_line)
     else:
         cluster.start_processes(*SERVER_NAMES)
         cluster.try_start_processes("monitor-1")
         cluster.wait_for_status_error("cluster recover")
         cluster.run_kobalt("cluster", "recover")
-    cluster.start_processes()
+        cluster.start_processes()
     cluster.check_replicas_identical()
 
     assert read_catalog(cluster) == manifest["catalog"]

@@ -12,10 +12,12 @@ from disk_steps import (
     cover_first_disks,
     create_blank_disk,
     get_command_line,
+    get_takeover_option,
     list_disks,
     run_server,
     wait_for_disk_state,
 )
+from test_awaited_members import delete_position_files, wait_for_give_up_command
 from verified_load import connect_nbd, read_range, write_range
 
 VOLUME_BYTES = 32 * MIB
@@ -34,6 +36,12 @@ def build_raid_superblock(device_bytes):
 def write_file_range(path, offset_bytes, data):
     with path.open("r+b") as file:
         os.pwrite(file.fileno(), data, offset_bytes)
+
+
+def get_other_address(cluster, name):
+    """Each cluster has its own IP address, so no concurrent test uses the result."""
+    ip_address, port = cluster.list_servers()[name]["address"].rsplit(":", 1)
+    return f"{ip_address}:{int(port) + 1000}"
 
 
 def test_late_and_renamed_disks_of_both_holders_return(start_cluster, start_load):
@@ -203,7 +211,7 @@ def test_server_from_copied_disks_displaces_nothing(start_cluster, start_load, t
         run_command("cp", "--sparse=always", path, tmp_path)
         arguments[arguments.index(str(path))] = tmp_path / path.name
     cluster.resume_processes("server-1")
-    arguments[arguments.index("--address") + 1] = "127.0.0.2:" + address.rsplit(":", 1)[1]
+    arguments[arguments.index("--address") + 1] = get_other_address(cluster, "server-1")
     arguments[arguments.index("--http-address") + 1] = "off"
 
     log_path = tmp_path / "clone.log"
@@ -221,20 +229,43 @@ def test_server_from_copied_disks_displaces_nothing(start_cluster, start_load, t
     assert count_formats(cluster) == format_count
 
 
-def test_disks_move_to_another_chassis(start_cluster, start_load, tmp_path):
+@pytest.mark.parametrize("is_stop_clean", [True, False], ids=["stopped", "killed"])
+def test_disks_move_to_another_chassis(start_cluster, start_load, tmp_path, is_stop_clean):
     cluster = start_cluster(servers=3, partitions=256)
     load = start_load(cluster.create_and_attach_volume(VOLUME_BYTES))
     arguments = get_command_line(cluster, "server-1")
-    address = "127.0.0.2:" + cluster.list_servers()["server-1"]["address"].rsplit(":", 1)[1]
+    address = get_other_address(cluster, "server-1")
     arguments[arguments.index("--address") + 1] = address
     arguments[arguments.index("--host") + 1] = "new-chassis"
-    cluster.kill_processes("server-1")
+    if is_stop_clean:
+        cluster.stop_processes("server-1")
+    else:
+        cluster.kill_processes("server-1")
+        assert "--previous-machine-is-off" in run_command(*arguments, check=False).stderr
+        arguments.append(get_takeover_option(cluster, "server-1"))
 
     with run_server(arguments, tmp_path / "moved.log"):
         wait_until(lambda: cluster.list_servers()["server-1"]["address"] == address, "it registers")
         load.finish_and_verify()
         cluster.check_replicas_identical()
     assert "formatting" not in (tmp_path / "moved.log").read_text()
+
+
+def test_server_that_is_stopped_during_its_recovery_moves(start_cluster, tmp_path):
+    cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=16)
+    arguments = get_command_line(cluster, "server-1")
+    arguments[arguments.index("--address") + 1] = get_other_address(cluster, "server-1")
+    cluster.kill_processes("server-1", "server-2")
+    delete_position_files(cluster)
+    cluster.try_start_processes("server-1", "--timeout=1s")
+    wait_for_give_up_command(cluster)
+    cluster.stop_processes("server-1")
+
+    log_path = tmp_path / "moved.log"
+    with run_server(arguments, log_path):
+        wait_until(lambda: "recovering=true" in log_path.read_text(), "it continues its recovery")
+        cluster.start_processes("server-2")
+        cluster.wait_until_healthy()
 
 
 def test_repartitioned_disk_with_old_label_is_left_unchanged(start_cluster):

@@ -19,6 +19,7 @@ from disk_steps import (
     cover_first_disks,
     create_blank_disk,
     get_command_line,
+    get_takeover_option,
     list_disks,
     replace_options,
     run_server,
@@ -153,10 +154,6 @@ def test_process_at_the_same_address_in_another_namespace_evicts_no_server(start
         threading.Thread(target=forward_connection, args=arguments, daemon=True).start()
         wait_until(lambda: "is in use by the server" in log_path.read_text(), "it is refused")
     assert cluster.list_servers()["server-1"]["incarnation"] == incarnation
-
-
-def get_takeover_option(cluster, name):
-    return f"--take-over-incarnation={cluster.list_servers()[name]['incarnation']}"
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a faulty disk needs root")

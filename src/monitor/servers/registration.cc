@@ -87,9 +87,9 @@ bool may_other_machine_write(const ClusterState& state, const ServerTracker& tra
   const auto server_id = static_cast<ServerId>(request.server_id());
   const proto::ServerRecord& record = state.get_servers().at(server_id);
   const bool is_released =
-      record.is_stopped_cleanly() &&
-      (!state.is_enabled(Feature::kAwaitedMembers) ||
-       record.released_incarnation() == state.get_map().servers.at(server_id).incarnation);
+      state.is_enabled(Feature::kAwaitedMembers)
+          ? record.released_incarnation() == state.get_map().servers.at(server_id).incarnation
+          : record.is_stopped_cleanly();
   const std::string& opener_address = tracker.get_view(server_id).opener_address;
   return !is_released || (!opener_address.empty() && opener_address != request.address());
 }
@@ -331,10 +331,11 @@ Result<proto::Empty> stop_server(ChangeDraft& draft, const ServerTracker& tracke
         .map([&] {
           save_positions(draft, tracker, server_id);
           proto::ServerRecord& record = draft.edit_record(server_id);
-          merge_disks(*record.mutable_disks(), request.disks());
-          record.set_is_stopped_cleanly(true);
           if (request.are_disks_released()) {
             record.set_released_incarnation(request.incarnation());
+          } else {
+            merge_disks(*record.mutable_disks(), request.disks());
+            record.set_is_stopped_cleanly(true);
           }
           return proto::Empty();
         });
