@@ -83,12 +83,14 @@ void SocketStream::set_receive_paused(bool is_paused) {
 }
 
 bool has_peer_closed(int socket) {
+  pollfd request{.fd = socket, .events = POLLRDHUP};
+  if (::poll(&request, 1, 0) <= 0) {
+    return false;
+  }
   SocketAddress address;
   ::getsockname(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size_bytes);
   // poll always reports POLLHUP, which a Unix socket has once both directions are shut down.
-  pollfd request{.fd = socket};
-  request.events = address.is_unix() ? 0 : POLLRDHUP;
-  return ::poll(&request, 1, 0) > 0;
+  return request.revents != POLLRDHUP || !address.is_unix();
 }
 
 bool SocketStream::is_peer_closed() const {
@@ -124,6 +126,10 @@ void SocketStream::flush_output() {
   const ssize_t sent_bytes = ::sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
   if (sent_bytes >= 0) {
     queue_.consume_bytes(sent_bytes);
+  } else if (!is_transient(errno) && keeps_input_) {
+    // epoll now reports a broken connection, which is read to its end.
+    ::shutdown(get_descriptor(), SHUT_RDWR);
+    queue_ = {};
   } else if (!is_transient(errno)) {
     close_with_error(make_system_error(ErrorCode::kUnavailable, "connection failed").value());
     return;

@@ -30,6 +30,9 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   void start_connecting(const std::string& address, NameResolver& resolver);
   void adopt_socket(FileDescriptor socket);
 
+  /// After a failed send, the bytes that have arrived are still delivered before handle_close.
+  void keep_input_after_send_failure() { keeps_input_ = true; }
+
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
   void send_bytes(ByteSpan bytes) override;
   void send_buffer(Buffer buffer) override;
@@ -68,6 +71,7 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   StreamHandler* handler_ = nullptr;
   State state_ = State::kResolving;
   bool is_receive_paused_ = false;
+  bool keeps_input_ = false;
   bool should_postpone_failure_ = false;
   /// The receive calls until an accepted connection counts as established.
   std::uint8_t remaining_setup_count_ = 0;

@@ -34,6 +34,10 @@ class Export final : private ClientGate {
 
   /// Stops serving for good, and returns who may still have the address.
   proto::ClientReport stop_serving();
+  /// See ExportServer.
+  void wait_for_final_writes(Task completion) {
+    server_->wait_for_final_writes(std::move(completion));
+  }
   /// Stops serving until the next gateway process.
   void suspend_serving();
   /// Removes the saved state, unless a later session needs it. `is_detached` is false if

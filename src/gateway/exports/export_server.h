@@ -6,6 +6,7 @@
 
 #include "client/volume/volume.h"
 #include "gateway/exports/export_state.pb.h"
+#include "io/event_loop.h"
 
 namespace kobalt {
 
@@ -40,7 +41,10 @@ class ExportServer {
 
   /// Closes the listeners and the connections. Requests that are running on the volume continue.
   virtual void stop_serving() = 0;
-  /// The same when the process stops, except that connections may be left to its successor.
+  /// Follows stop_serving. Waits for the writes of the clients that had disconnected by then.
+  /// `completion` may destroy the server.
+  virtual void wait_for_final_writes(Task completion) { completion(); }
+  /// Replaces stop_serving when the process stops. Connections may be left to its successor.
   virtual void suspend_serving() { stop_serving(); }
 };
 

@@ -342,17 +342,20 @@ void ExportTable::detach_export(const ExportKey& key, Callback<void> callback) {
 }
 
 void ExportTable::detach_volume(const ExportKey& key, Callback<void> callback) {
-  // The export has no connection left, and the detach may need an attachment.
-  exports_.at(key)->get_volume().set_attach_paused(false);
-  exports_.at(key)->get_volume().detach_volume(
-      [this, key, callback = std::move(callback)](Result<void> result) mutable {
-        // Removing the export may destroy this closure.
-        Callback<void> completion = std::move(callback);
-        if (result) {
-          remove_export(key, true);
-        }
-        completion(std::move(result));
-      });
+  Export& entry = *exports_.at(key);
+  // The final writes and the detach may need an attachment.
+  entry.get_volume().set_attach_paused(false);
+  entry.wait_for_final_writes([this, key, &entry, callback = std::move(callback)]() mutable {
+    entry.get_volume().detach_volume(
+        [this, key, callback = std::move(callback)](Result<void> result) mutable {
+          // Removing the export may destroy this closure.
+          Callback<void> completion = std::move(callback);
+          if (result) {
+            remove_export(key, true);
+          }
+          completion(std::move(result));
+        });
+  });
 }
 
 void ExportTable::remove_export(ExportKey key, bool is_detached) {

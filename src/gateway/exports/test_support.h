@@ -21,6 +21,9 @@ class MemoryVolume final : public Volume {
   [[nodiscard]] Generation get_generation() const override { return 1; }
   [[nodiscard]] bool is_fenced() const override { return failure == ErrorCode::kFenced; }
   [[nodiscard]] bool may_be_fenced() const override { return !has_lease; }
+  [[nodiscard]] bool has_other_writer_since(Generation generation) const override {
+    return other_writer_generation > generation;
+  }
 
   void read_data(std::uint64_t offset_bytes, std::uint32_t size_bytes,
                  Callback<Buffer> callback) override {
@@ -64,6 +67,7 @@ class MemoryVolume final : public Volume {
   std::deque<Task> pending_operations;
   std::optional<ErrorCode> failure;
   bool has_lease = true;
+  Generation other_writer_generation = 0;
   int discard_count = 0;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -11,6 +12,7 @@
 
 #include "base/byte_codec.h"
 #include "gateway/exports/client_ledger.h"
+#include "gateway/nbd/nbd_protocol.h"
 #include "io/descriptor_passing.h"
 #include "io/socket_address.h"
 #include "io/socket_stream.h"
@@ -45,8 +47,18 @@ void close_other_descriptors(std::vector<int> kept) {
   ::close_range(first, ~0U, 0);
 }
 
-bool is_closed(const SuspendedConnection& connection) {
-  return has_peer_closed(connection.socket.get_number());
+/// Returns whether the client has closed the connection, and no NBD request precedes a disconnect.
+bool has_ended(const SuspendedConnection& connection) {
+  const int socket = connection.socket.get_number();
+  if (!has_peer_closed(socket)) {
+    return false;
+  }
+  int unread_bytes = 0;
+  ::ioctl(socket, FIONREAD, &unread_bytes);
+  const proto::NbdSession& session = connection.session;
+  return session.export_state().record().protocol() != proto::PROTOCOL_NBD ||
+         (session.output().empty() &&
+          session.input().size() + unread_bytes <= nbd::kRequestHeaderBytes);
 }
 
 std::vector<int> list_descriptors(const SuspendedConnection& connection) {
@@ -110,7 +122,7 @@ void ConnectionHandoff::add_connection(SuspendedConnection connection) {
 Result<void> ConnectionHandoff::leave_connections(const std::string& control_path) {
   // The successor must not receive a connection from both children.
   std::ranges::for_each(connections_, &SuspendedConnection::remove_kept_copy);
-  std::erase_if(connections_, is_closed);
+  std::erase_if(connections_, has_ended);
   if (connections_.empty()) {
     return {};
   }
@@ -153,7 +165,7 @@ bool ConnectionHandoff::wait_for_successor(int listener, const std::string& cont
       return true;
     }
     if (::access(control_path.c_str(), F_OK) == 0 || ::access(path_.c_str(), F_OK) != 0 ||
-        std::ranges::all_of(connections_, is_closed)) {
+        std::ranges::all_of(connections_, has_ended)) {
       break;
     }
   }
@@ -204,14 +216,16 @@ void ConnectionHandoff::collect_from_socket(const std::string& path) {
 std::vector<SuspendedConnection> ConnectionHandoff::take_connections(
     const proto::LocalExport& state) {
   const std::scoped_lock lock(mutex_);
-  const auto taken = std::ranges::partition(connections_, [&](const auto& connection) {
+  // The order of closed NBD connections is that of their writes.
+  std::vector<SuspendedConnection> result;
+  for (SuspendedConnection& connection : std::exchange(connections_, {})) {
     const proto::LocalExport& previous = connection.session.export_state();
-    return get_export_key(previous) != get_export_key(state) || !is_same_session(previous, state) ||
-           previous.record().protocol() != state.record().protocol();
-  });
-  std::ranges::for_each(taken, &SuspendedConnection::remove_kept_copy);
-  std::vector result(std::move_iterator(taken.begin()), std::move_iterator(taken.end()));
-  connections_.erase(taken.begin(), taken.end());
+    const bool is_entitled = get_export_key(previous) == get_export_key(state) &&
+                             is_same_session(previous, state) &&
+                             previous.record().protocol() == state.record().protocol();
+    (is_entitled ? result : connections_).push_back(std::move(connection));
+  }
+  std::ranges::for_each(result, &SuspendedConnection::remove_kept_copy);
   return result;
 }
 

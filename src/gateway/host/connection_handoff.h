@@ -42,7 +42,7 @@ class ConnectionHandoff {
   explicit ConnectionHandoff(std::string path) : path_(std::move(path)) {}
 
   void add_connection(SuspendedConnection connection);
-  /// Forks the child if there are connections. It exits when they are collected or all closed,
+  /// Forks the child if there are connections. It exits when they are collected or all ended,
   /// after 30 s, or when `control_path` appears, which shows a successor that collects nothing.
   /// Requires that no other thread of the process is working.
   Result<void> leave_connections(const std::string& control_path);

@@ -4,8 +4,10 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace kobalt {
@@ -24,7 +26,7 @@ tcp_info read_tcp_info(int socket) {
 /// TCP_USER_TIMEOUT would also end a live client whose receive window stays closed. Its kernel
 /// answers each window probe, but the probes can be minutes apart, and one may be in flight.
 bool has_client_vanished(const nbd::Connection& connection) {
-  if (!connection.is_tcp()) {
+  if (!connection.is_tcp() || connection.has_disconnected()) {
     return false;
   }
   const tcp_info info =
@@ -53,6 +55,17 @@ nbd::OutputQuery make_output_query(const SocketStream& stream, const proto::Clie
     return {};
   }
   return [&stream] { return read_output_progress(stream); };
+}
+
+/// For a stream that has closed, returns another socket whose peer has closed.
+FileDescriptor duplicate_socket(const SocketStream& stream) {
+  if (stream.get_descriptor() >= 0) {
+    return FileDescriptor(::dup(stream.get_descriptor()));
+  }
+  std::array<int, 2> ends{-1, -1};
+  ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, ends.data());
+  const FileDescriptor peer(ends[1]);
+  return FileDescriptor(ends[0]);
 }
 
 }  // namespace
@@ -89,7 +102,7 @@ NbdSocketServer::~NbdSocketServer() {
   }
   for (const nbd::Connection& connection : server_.get_connections()) {
     const auto& stream = static_cast<const SocketStream&>(connection.get_stream());
-    FileDescriptor socket(::dup(stream.get_descriptor()));
+    FileDescriptor socket = duplicate_socket(stream);
     // Before an upgrade is finalized there is no access token, and the catalog does not show the
     // next gateway whether another one has written since a write started.
     if (std::optional<proto::NbdSession> session = connection.save_session();
@@ -117,6 +130,10 @@ void NbdSocketServer::stop_serving() {
   server_.close_connections();
 }
 
+void NbdSocketServer::wait_for_final_writes(Task completion) {
+  server_.wait_for_final_writes(std::move(completion));
+}
+
 void NbdSocketServer::suspend_serving() {
   is_suspended_ = true;
   listeners_.close_listeners();
@@ -135,6 +152,7 @@ void NbdSocketServer::schedule_silence_check() {
 
 std::unique_ptr<SocketStream> NbdSocketServer::make_stream(FileDescriptor socket) {
   auto stream = std::make_unique<SocketStream>(loop_, receive_buffer_);
+  stream->keep_input_after_send_failure();
   stream->adopt_socket(std::move(socket));
   return stream;
 }

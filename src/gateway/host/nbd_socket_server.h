@@ -20,6 +20,7 @@ class NbdSocketServer final : public ExportServer {
   Result<void> listen_on_tcp(const std::string& address,
                              std::vector<std::string> export_names) override;
   void stop_serving() override;
+  void wait_for_final_writes(Task completion) override;
   void suspend_serving() override;
 
  private:

@@ -32,6 +32,7 @@ Connection::Connection(EventLoop& loop, std::unique_ptr<Stream> stream, proto::C
       writer_(*stream_, features_),
       probe_(std::move(query_output)),
       memory_timer_(loop),
+      drain_timer_(loop),
       stall_timer_(loop) {
   stream_->set_handler(*this);
 }
@@ -43,7 +44,8 @@ Connection::~Connection() {
 
 void Connection::start_handshake() {
   // The client answers the greeting before it sends a request.
-  probe_.mark_confirmed(executor_.get_volume().get_generation());
+  open_generation_ = executor_.get_volume().get_generation();
+  probe_.mark_confirmed(open_generation_);
   handshake_.emplace(*stream_, description_, [this] { return owner_.admit_connection(*this); });
   handshake_timer_.start(kHandshakeTimeout, [this] { owner_.remove_connection(*this); });
 }
@@ -57,6 +59,8 @@ void Connection::resume_session(const proto::NbdSession& session) {
   expect_request_header();
   repeated_request_count_ = session.repeated_request_count();
   repeated_write_generation_ = session.write_generation();
+  open_generation_ = session.open_generation();
+  poll_peer_close();
   is_resuming_ = true;
   handle_bytes(to_byte_span(session.input()));
   is_resuming_ = false;
@@ -68,8 +72,7 @@ void Connection::suspend_session() {
 }
 
 std::optional<proto::NbdSession> Connection::save_session() const {
-  if (!is_admitted() || state_ == State::kDisconnecting || state_ == State::kFailed ||
-      is_abandoned_) {
+  if (!is_admitted() || state_ == State::kFailed) {
     return std::nullopt;
   }
   if (std::ranges::any_of(pending_writes_, &PendingWrite::is_overlapped)) {
@@ -89,6 +92,7 @@ std::optional<proto::NbdSession> Connection::save_session() const {
   for (const PendingWrite& write : pending_writes_) {
     session.set_write_generation(std::min(session.write_generation(), write.generation));
   }
+  session.set_open_generation(open_generation_);
   session.set_reply_prefix_bytes(writer_.get_prefix_bytes());
   StringWriter input(*session.mutable_input());
   executor_.visit_pending_requests(*this, [&](const GuestRequest& request, const Buffer& payload) {
@@ -96,12 +100,16 @@ std::optional<proto::NbdSession> Connection::save_session() const {
     input.write_bytes(payload.get_span());
     session.set_repeated_request_count(session.repeated_request_count() + 1);
   });
-  // Whichever of the two is incomplete comes last.
-  input.write_bytes(header_);
-  input.write_bytes(payload_.get_span());
-  session.mutable_input()->resize(session.input().size() - missing_bytes_.size());
-  *session.mutable_input() += to_string_view(ByteSpan(backlog_).subspan(backlog_offset_bytes_));
+  append_unparsed_input(*session.mutable_input());
   return session;
+}
+
+void Connection::append_unparsed_input(std::string& input) const {
+  // Whichever of the two is incomplete comes last.
+  input += to_string_view(header_);
+  input += to_string_view(payload_.get_span());
+  input.resize(input.size() - missing_bytes_.size());
+  input += to_string_view(ByteSpan(backlog_).subspan(backlog_offset_bytes_));
 }
 
 bool Connection::mark_overlapped_writes(ByteRange range) {
@@ -114,33 +122,75 @@ bool Connection::mark_overlapped_writes(ByteRange range) {
   return has_marked;
 }
 
-void Connection::abandon_if_closed() {
-  if (!is_abandoned_ && has_received_close()) {
-    is_abandoned_ = true;
-    executor_.remove_source(*this);
-    pending_writes_.clear();
-    charged_bytes_ -= std::exchange(executing_bytes_, 0);
-    // No completion will resume the input.
-    memory_timer_.schedule_retry([this] { resume_input(); });
+void Connection::poll_peer_close() {
+  if (!has_peer_closed_ && is_admitted() && stream_->is_peer_closed()) {
+    mark_peer_closed();
+    // The caller may be parsing this connection's input.
+    drain_timer_.start({}, [this] { resume_input(); });
   }
 }
 
-bool Connection::is_draining_input() const {
-  return is_tcp() && !is_abandoned_ && backlog_.empty() &&
-         (state_ == State::kRequestHeader || state_ == State::kWritePayload) &&
-         stream_->is_peer_closed();
+void Connection::mark_peer_closed() {
+  if (!std::exchange(has_peer_closed_, true)) {
+    owner_.record_peer_close(*this);
+  }
 }
 
-bool Connection::has_received_close() const {
-  // After NBD_CMD_DISC a client may shut down its sending side, which on TCP looks like a close.
-  return (state_ != State::kDisconnecting || !is_tcp()) && stream_->is_peer_closed();
+void Connection::scan_for_disconnect() {
+  std::string input;
+  append_unparsed_input(input);
+  std::deque<ByteRange> writes;
+  for (std::size_t offset_bytes = 0; offset_bytes + kRequestHeaderBytes <= input.size();) {
+    const Result<Request> request =
+        decode_request(to_byte_span(input).subspan(offset_bytes, kRequestHeaderBytes));
+    if (!request) {
+      return;
+    }
+    if (request->command == Command::kDisconnect) {
+      has_disconnected_ = true;
+      unstarted_writes_ = std::move(writes);
+      return;
+    }
+    if (request->is_mutation()) {
+      writes.push_back({request->offset_bytes, request->size_bytes});
+    }
+    offset_bytes +=
+        kRequestHeaderBytes + (request->command == Command::kWrite ? request->size_bytes : 0);
+  }
+}
+
+bool Connection::has_final_write(ByteRange range) const {
+  const auto overlaps_range = [&](ByteRange write) { return has_overlap(write, range); };
+  return has_peer_closed_ &&
+         (std::ranges::any_of(pending_writes_, overlaps_range, &PendingWrite::range) ||
+          std::ranges::any_of(unstarted_writes_, overlaps_range));
+}
+
+void Connection::poll_peer_closes_once() {
+  if (!std::exchange(has_polled_, true)) {
+    owner_.poll_peer_closes();
+  }
 }
 
 bool Connection::is_closed() const {
-  // NBD_CMD_DISC may still be unread. A probe distinguishes a close from such a shutdown.
-  return (!probe_.is_enabled() && has_received_close()) ||
+  // On TCP, a probe distinguishes a close from a shutdown of the sending side.
+  return (has_other_writer_since_close() &&
+          (drops_replies_ || (!probe_.is_enabled() && stream_->is_peer_closed()))) ||
          (are_repeated_writes_stale() &&
           std::ranges::any_of(pending_writes_, &PendingWrite::is_repeated));
+}
+
+bool Connection::has_other_writer_since_close() const {
+  // A writer of `open_generation_` itself counts, because it may have continued after the close.
+  return executor_.get_volume().has_other_writer_since(std::max<Generation>(open_generation_, 1) -
+                                                       1);
+}
+
+void Connection::update_open_generation() {
+  if (const Generation generation = executor_.get_volume().get_generation();
+      generation != open_generation_ && !is_tcp() && !stream_->is_peer_closed()) {
+    open_generation_ = generation;
+  }
 }
 
 bool Connection::are_repeated_writes_stale() const {
@@ -150,8 +200,12 @@ bool Connection::are_repeated_writes_stale() const {
 // A volume that can be shared calls this before it starts any write.
 bool Connection::confirm_liveness() {
   const Generation generation = executor_.get_volume().get_generation();
-  if (!probe_client(generation)) {
+  update_open_generation();
+  if (drops_replies_ ? has_other_writer_since_close() : !probe_client(generation)) {
     return false;
+  }
+  if (is_tcp() && !drops_replies_) {
+    open_generation_ = generation;
   }
   for (PendingWrite& write : pending_writes_) {
     write.generation = std::min(write.generation, generation);
@@ -188,20 +242,50 @@ void Connection::handle_bytes(ByteSpan bytes) {
   resume_input();
 }
 
-void Connection::handle_close(const Error& /*error*/) { owner_.remove_connection(*this); }
+void Connection::handle_close(const Error& /*error*/) {
+  if (is_admitted() && !has_disconnected_) {
+    scan_for_disconnect();
+  }
+  if (!has_disconnected_) {
+    owner_.remove_connection(*this);
+    return;
+  }
+  mark_peer_closed();
+  drop_replies();
+  resume_input();
+}
+
+void Connection::drop_replies() {
+  drops_replies_ = true;
+  release_bytes(unsent_replies_.remove_sent_replies(0));
+}
 
 void Connection::handle_drain() { resume_input(); }
 
 void Connection::handle_completion(const GuestRequest& block_request, Result<GuestReply> reply) {
-  const Request request = from_block_request(block_request);
   const std::size_t cost_bytes = block_request.get_cost_bytes();
-  const std::size_t reply_cost_bytes = std::min(cost_bytes, get_reply_cost_bytes(reply));
   executing_bytes_ -= cost_bytes;
   if (block_request.is_mutation()) {
     // Writes with equal ranges are all marked, so any of them may be removed.
     const ByteRange range{block_request.offset_bytes, block_request.size_bytes};
     pending_writes_.erase(std::ranges::find(pending_writes_, range, &PendingWrite::range));
   }
+  update_open_generation();
+  if (drops_replies_) {
+    if (!reply && block_request.is_mutation()) {
+      spdlog::warn("volume {}: a write before NBD_CMD_DISC failed at offset_bytes={}: {}",
+                   description_.name, block_request.offset_bytes, reply.error().message);
+    }
+    release_bytes(cost_bytes);
+  } else {
+    send_reply(from_block_request(block_request), std::move(reply), cost_bytes);
+  }
+  resume_input();
+}
+
+void Connection::send_reply(const Request& request, Result<GuestReply> reply,
+                            std::size_t cost_bytes) {
+  const std::size_t reply_cost_bytes = std::min(cost_bytes, get_reply_cost_bytes(reply));
   release_bytes(cost_bytes - reply_cost_bytes);
   unsent_replies_.add_reply(
       kSimpleReplyBytes - writer_.get_prefix_bytes() + (reply ? reply->data.size() : 0),
@@ -215,12 +299,11 @@ void Connection::handle_completion(const GuestRequest& block_request, Result<Gue
   } else {
     writer_.send_success(request);
   }
-  resume_input();
 }
 
 void Connection::consume_bytes(ByteSpan& input) {
   has_polled_ = false;
-  while (!is_suspended_ && run_step(input)) {
+  while (!is_suspended_ && !is_draining_input() && run_step(input)) {
   }
 }
 
@@ -284,7 +367,6 @@ void Connection::handle_request_header() {
   } else if (request->command == Command::kDisconnect) {
     state_ = State::kDisconnecting;
     has_disconnected_ = true;
-    owner_.release_connection(*this);
     // The client may shut down its sending side now, which must not discard the pending replies.
     stream_->set_receive_paused(true);
   } else {
@@ -296,10 +378,13 @@ void Connection::handle_request_header() {
 bool Connection::charge_request() {
   const GuestRequest block_request = to_block_request(request_);
   const std::size_t cost_bytes = block_request.get_cost_bytes();
+  poll_peer_closes_once();
   // A write that another connection repeats after this one could revert it.
-  const bool must_wait = block_request.is_mutation() && !has_repeated_requests() &&
-                         (is_resuming_ || owner_.has_repeated_requests());
-  if (must_wait || owner_.has_draining_connection() ||
+  const bool must_wait =
+      !has_repeated_requests() &&
+      ((block_request.is_mutation() && (is_resuming_ || owner_.has_repeated_requests())) ||
+       owner_.must_wait_for_predecessor(*this, {request_.offset_bytes, request_.size_bytes}));
+  if (owner_.has_draining_connection() || must_wait ||
       !executor_.get_memory().try_charge(cost_bytes)) {
     memory_timer_.schedule_retry([this] { resume_input(); });
     return false;
@@ -325,17 +410,21 @@ void Connection::dispatch_request() {
   const GuestRequest block_request = to_block_request(request_);
   std::optional<RequestError> error =
       validate_request(request_, features_, description_.size_bytes);
-  if (is_repeated && block_request.is_mutation() && are_repeated_writes_stale()) {
+  if (request_.is_mutation() && !unstarted_writes_.empty()) {
+    unstarted_writes_.pop_front();
+  }
+  const bool is_unreachable = drops_replies_ || (has_peer_closed_ && !is_tcp());
+  if (block_request.is_mutation() && ((is_repeated && are_repeated_writes_stale()) ||
+                                      (is_unreachable && has_other_writer_since_close()))) {
     error = {ErrorValue::kIoError, "another gateway wrote to the volume during this write"};
+    spdlog::warn("volume {}: not writing at offset_bytes={}: {}", description_.name,
+                 request_.offset_bytes, error->message);
+  }
+  if (drops_replies_ && (error || !block_request.is_mutation())) {
+    release_bytes(block_request.get_cost_bytes());
+    return;
   }
   if (!error && (request_.command != Command::kFlush || executor_.get_volume().may_be_fenced())) {
-    if (!std::exchange(has_polled_, true)) {
-      owner_.abandon_closed_connections(*this);
-    }
-    if (is_abandoned_) {
-      release_bytes(block_request.get_cost_bytes());
-      return;
-    }
     if (block_request.is_mutation()) {
       const ByteRange range{block_request.offset_bytes, block_request.size_bytes};
       pending_writes_.push_back({range, owner_.mark_overlapped_writes(range), is_repeated,
@@ -369,26 +458,41 @@ void Connection::release_bytes(std::size_t size_bytes) {
 
 void Connection::check_stall() {
   release_sent_replies();
-  if (!has_client_progressed_ && !is_suspended_ && executor_.get_memory().is_contended()) {
-    spdlog::warn("volume {}: closing a stalled NBD connection with charged_bytes={}",
-                 description_.name, charged_bytes_);
-    state_ = State::kFailed;
+  if (!has_client_progressed_ && !is_suspended_ && !is_draining_input()) {
+    if (!has_disconnected_ && executor_.get_memory().is_contended()) {
+      spdlog::warn("volume {}: closing a stalled NBD connection with charged_bytes={}",
+                   description_.name, charged_bytes_);
+      state_ = State::kFailed;
+    } else if (has_disconnected_ && (is_awaited_ || executor_.get_memory().is_contended())) {
+      drop_replies();
+    }
   }
   resume_input();
 }
 
+bool Connection::has_ended() const {
+  if (state_ != State::kDisconnecting) {
+    return state_ == State::kFailed;
+  }
+  return drops_replies_ ? pending_writes_.empty()
+                        : charged_bytes_ == 0 && stream_->get_queued_bytes() == 0;
+}
+
 void Connection::resume_input() {
   release_sent_replies();
+  if (is_draining_input()) {
+    scan_for_disconnect();
+    stream_->set_receive_paused(has_disconnected_ || is_suspended_);
+  }
   ByteSpan input = ByteSpan(backlog_).subspan(backlog_offset_bytes_);
   consume_bytes(input);
   backlog_offset_bytes_ = backlog_.size() - input.size();
   if (input.empty() && !backlog_.empty()) {
     backlog_ = std::vector<std::byte>();
     backlog_offset_bytes_ = 0;
-    stream_->set_receive_paused(state_ == State::kDisconnecting);
+    stream_->set_receive_paused(has_disconnected_ || state_ == State::kDisconnecting);
   }
-  if (state_ == State::kFailed || (state_ == State::kDisconnecting && charged_bytes_ == 0 &&
-                                   stream_->get_queued_bytes() == 0)) {
+  if (has_ended()) {
     owner_.remove_connection(*this);
   } else if ((state_ == State::kWritePayload || !unsent_replies_.is_empty()) &&
              !stall_timer_.is_pending()) {

@@ -2,10 +2,13 @@
 
 #include <array>
 #include <cstddef>
+#include <deque>
 #include <limits>
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "base/byte_range.h"
@@ -38,11 +41,13 @@ class ConnectionOwner {
 
   /// Decides whether the handshake may end.
   [[nodiscard]] virtual bool admit_connection(const Connection& connection) = 0;
-  /// The client has sent NBD_CMD_DISC.
-  virtual void release_connection(const Connection& connection) = 0;
-  /// Runs before `connection` starts requests. Calls abandon_if_closed on each connection whose
+  /// Runs before a connection starts requests. Calls Connection::poll_peer_close on each one whose
   /// writes could otherwise take effect after a request that its client sent after closing it.
-  virtual void abandon_closed_connections(const Connection& connection) = 0;
+  virtual void poll_peer_closes() = 0;
+  /// Makes the connection the successor of all whose closes were recorded earlier.
+  virtual void record_peer_close(const Connection& connection) = 0;
+  /// Returns whether Connection::has_final_write holds for a predecessor of `connection`.
+  virtual bool must_wait_for_predecessor(const Connection& connection, ByteRange range) = 0;
   /// Calls Connection::mark_overlapped_writes on each connection. Returns whether any marked one.
   virtual bool mark_overlapped_writes(ByteRange range) = 0;
   /// Returns whether Connection::has_repeated_requests holds for any connection.
@@ -55,6 +60,10 @@ class ConnectionOwner {
 
 /// One client's session, from the greeting to the disconnect. Destruction closes the stream and
 /// drops the requests that have not started.
+///
+/// Once the client has closed its end, the rest of the input is read without starting a request. If
+/// NBD_CMD_DISC ends it, the connection remains until its *final writes*, the unanswered mutations,
+/// have completed. Otherwise it is removed.
 class Connection final : private StreamHandler, private RequestSource {
  public:
   /// `executor` and `owner` outlive this object. Call start_handshake or resume_session next.
@@ -69,22 +78,28 @@ class Connection final : private StreamHandler, private RequestSource {
 
   /// Stops reading requests for good. The pending ones are still answered.
   void suspend_session();
-  /// Sets all but `export_state` and `output`. Returns nothing unless the transmission phase is
-  /// running, or if a pending write is marked: repeating it could revert the overlapping write.
+  /// Sets all but `export_state` and `output`. Returns nothing unless the handshake has
+  /// succeeded, or if a pending write is marked: repeating it could revert the overlapping write.
   [[nodiscard]] std::optional<proto::NbdSession> save_session() const;
   /// Marks the pending writes that overlap a new write of `range`. Returns whether there are any.
   bool mark_overlapped_writes(ByteRange range);
   /// Whether a request that an earlier gateway had started has not been started again.
   [[nodiscard]] bool has_repeated_requests() const { return repeated_request_count_ > 0; }
 
-  /// If the client has closed the connection, makes its running requests orphans and drops all
-  /// later ones. It still reads on, to find NBD_CMD_DISC.
-  void abandon_if_closed();
-  /// Whether a TCP client has stopped sending, and the rest of its input is being read. Only that
-  /// shows whether it has closed the connection or awaits its replies.
-  [[nodiscard]] bool is_draining_input() const;
+  /// Notices a close that precedes the end of the input. On TCP, a shutdown of the client's sending
+  /// side counts too.
+  void poll_peer_close();
+  [[nodiscard]] bool has_peer_closed() const { return has_peer_closed_; }
+  /// Whether the rest of the input is being read, which shows if the writes must take effect.
+  [[nodiscard]] bool is_draining_input() const { return has_peer_closed_ && !has_disconnected_; }
+  /// Whether it has received NBD_CMD_DISC.
+  [[nodiscard]] bool has_disconnected() const { return has_disconnected_; }
+  [[nodiscard]] bool has_final_write(ByteRange range) const;
+  /// From now on, a client that has disconnected and stalls loses its replies.
+  void mark_awaited() { is_awaited_ = true; }
+  /// Returns true only the first time.
+  bool claim_end_report() { return !std::exchange(is_end_reported_, true); }
 
-  [[nodiscard]] bool has_pending_requests() const { return executing_bytes_ > 0; }
   [[nodiscard]] const Stream& get_stream() const { return *stream_; }
   [[nodiscard]] const proto::ClientId& get_client() const { return client_; }
   [[nodiscard]] bool is_tcp() const { return !client_.has_process(); }
@@ -125,11 +140,22 @@ class Connection final : private StreamHandler, private RequestSource {
   [[nodiscard]] bool is_closed() const override;
   /// Whether the repeated writes could revert one of the other side of a migration.
   [[nodiscard]] bool are_repeated_writes_stale() const;
+  /// Whether the writes of a closed connection could do so.
+  [[nodiscard]] bool has_other_writer_since_close() const;
   bool confirm_liveness() override;
   /// Returns whether the client is known to have been alive in `generation`.
   bool probe_client(Generation generation);
+  /// Advances `open_generation_` for a client on a Unix socket.
+  void update_open_generation();
 
-  [[nodiscard]] bool has_received_close() const;
+  void mark_peer_closed();
+  /// Sets `has_disconnected_` and `unstarted_writes_` if NBD_CMD_DISC is in the unparsed input.
+  void scan_for_disconnect();
+  /// Appends the input from the header of the first request that has not been dispatched.
+  void append_unparsed_input(std::string& input) const;
+  void poll_peer_closes_once();
+  void drop_replies();
+  [[nodiscard]] bool has_ended() const;
 
   /// Removes from `input` as much as the budgets permit.
   void consume_bytes(ByteSpan& input);
@@ -140,6 +166,7 @@ class Connection final : private StreamHandler, private RequestSource {
   void handle_request_header();
   bool charge_request();
   void dispatch_request();
+  void send_reply(const Request& request, Result<GuestReply> reply, std::size_t cost_bytes);
   void release_sent_replies();
   void release_bytes(std::size_t size_bytes);
   void check_stall();
@@ -154,9 +181,12 @@ class Connection final : private StreamHandler, private RequestSource {
 
   State state_ = State::kHandshake;
   bool is_suspended_ = false;
-  bool is_abandoned_ = false;
-  /// It has read NBD_CMD_DISC.
+  bool has_peer_closed_ = false;
   bool has_disconnected_ = false;
+  /// Only after NBD_CMD_DISC: the stream has closed, or the client has stalled.
+  bool drops_replies_ = false;
+  bool is_awaited_ = false;
+  bool is_end_reported_ = false;
   /// The socket was passed on, as to the kernel, so an unknown process may reconnect for it.
   bool has_outlived_process_ = false;
   /// Whether the running call of consume_bytes has looked for closed connections.
@@ -182,6 +212,10 @@ class Connection final : private StreamHandler, private RequestSource {
   /// The part of `charged_bytes_` whose requests the executor has.
   std::size_t executing_bytes_ = 0;
   std::vector<PendingWrite> pending_writes_;
+  /// The final writes that have not been dispatched, in the order of the input.
+  std::deque<ByteRange> unstarted_writes_;
+  /// See NbdSession.open_generation.
+  Generation open_generation_ = 0;
   std::uint32_t repeated_request_count_ = 0;
   /// See NbdSession.write_generation.
   Generation repeated_write_generation_ = 0;
@@ -189,6 +223,7 @@ class Connection final : private StreamHandler, private RequestSource {
   bool is_resuming_ = false;
   UnsentReplies unsent_replies_;
   MemoryRetryTimer memory_timer_;
+  Timer drain_timer_;
   /// Pending while memory waits for the client.
   Timer stall_timer_;
   bool has_client_progressed_ = false;

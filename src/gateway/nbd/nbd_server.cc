@@ -21,22 +21,17 @@ Server::Server(EventLoop& loop, Volume& volume, ClientGate& gate, std::string vo
       volume_name_(std::move(volume_name)),
       executor_(loop, volume, request_memory),
       connection_memory_(loop, connection_memory),
-      process_check_timer_(loop) {}
+      process_check_timer_(loop),
+      completion_timer_(loop) {}
 
 void Server::accept_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
                                OutputQuery query_output) {
-  // The socket of a closed connection may still hold unread writes, which must not start after the
-  // writes of its replacement. A TCP client counts as one only once it has sent the export's name.
   remove_connections_if([&](const Connection& other) {
-    return ((other.is_tcp() && client.has_process()) || !other.is_admitted()) &&
-           other.get_stream().is_peer_closed();
+    return !other.is_admitted() && other.get_stream().is_peer_closed();
   });
-  // These are read to their end, which may be NBD_CMD_DISC.
-  for (Connection& other : connections_) {
-    if (!other.is_tcp()) {
-      other.abandon_if_closed();
-    }
-  }
+  // The socket of a closed connection may still hold unread writes, which must not start after the
+  // writes of its replacement.
+  poll_all_connections();
   if (Connection* connection = add_connection(std::move(stream), client, std::move(query_output))) {
     connection->start_handshake();
   }
@@ -44,9 +39,6 @@ void Server::accept_connection(std::unique_ptr<Stream> stream, const proto::Clie
 
 void Server::resume_connection(std::unique_ptr<Stream> stream, const proto::NbdSession& session,
                                OutputQuery query_output) {
-  if (stream->is_peer_closed()) {
-    return;
-  }
   if (Connection* connection =
           add_connection(std::move(stream), session.client(), std::move(query_output))) {
     schedule_process_check(kMinProcessCheckDelay);
@@ -55,11 +47,48 @@ void Server::resume_connection(std::unique_ptr<Stream> stream, const proto::NbdS
 }
 
 void Server::close_connections() {
-  remove_connections_if(
-      [](const Connection& connection) { return connection.get_stream().is_peer_closed(); });
-  const std::size_t connection_count = connections_.size();
-  connections_.clear();
-  connection_memory_.release_bytes(connection_count * kReceiveBufferBytes);
+  poll_all_connections();
+  for (Connection& connection : connections_) {
+    connection.mark_awaited();
+    if (connection.has_peer_closed() || connection.has_disconnected()) {
+      report_end(connection);
+    } else {
+      // The client has not ended it.
+      connection.claim_end_report();
+    }
+  }
+  remove_connections_if([](const Connection& connection) {
+    return !connection.has_peer_closed() && !connection.has_disconnected();
+  });
+}
+
+void Server::wait_for_final_writes(Task completion) {
+  if (connections_.empty()) {
+    completion();
+  } else {
+    completions_.push_back(std::move(completion));
+  }
+}
+
+void Server::schedule_completions() {
+  if (connections_.empty() && !completions_.empty()) {
+    completion_timer_.start({}, [this] {
+      for (Task& completion : std::exchange(completions_, {})) {
+        completion();
+      }
+    });
+  }
+}
+
+void Server::report_end(Connection& connection) {
+  if (!connection.claim_end_report()) {
+    return;
+  }
+  if (connection.has_disconnected()) {
+    gate_.release_client(connection.get_client());
+  } else if (connection.belongs_to_process()) {
+    gate_.record_close(connection.get_client());
+  }
 }
 
 void Server::suspend_connections() {
@@ -89,14 +118,14 @@ Connection* Server::add_connection(std::unique_ptr<Stream> stream, const proto::
 }
 
 void Server::remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate) {
-  const std::size_t removed_count = connections_.remove_if([&](const Connection& connection) {
-    const bool is_removed = predicate(connection);
-    if (is_removed && connection.belongs_to_process()) {
-      gate_.record_close(connection.get_client());
+  for (auto next = connections_.begin(); next != connections_.end();) {
+    if (const auto connection = next++; predicate(*connection)) {
+      report_end(*connection);
+      connections_.erase(connection);
+      connection_memory_.release_bytes(kReceiveBufferBytes);
     }
-    return is_removed;
-  });
-  connection_memory_.release_bytes(removed_count * kReceiveBufferBytes);
+  }
+  schedule_completions();
 }
 
 void Server::schedule_process_check(Duration delay) {
@@ -116,11 +145,9 @@ void Server::schedule_process_check(Duration delay) {
 
 bool Server::admit_connection(const Connection& connection) {
   const auto is_tcp_predecessor = [&](const Connection& other) {
-    return connection.is_tcp() && other.is_tcp() && other.is_admitted();
+    return connection.is_tcp() && other.is_tcp() && other.is_admitted() && !other.has_peer_closed();
   };
-  remove_connections_if([&](const Connection& other) {
-    return is_tcp_predecessor(other) && other.get_stream().is_peer_closed();
-  });
+  poll_all_connections();
   if (std::ranges::any_of(connections_, is_tcp_predecessor)) {
     spdlog::warn("volume {}: refusing an NBD connection: another TCP connection is open",
                  volume_name_);
@@ -130,21 +157,37 @@ bool Server::admit_connection(const Connection& connection) {
   return gate_.admit_client(connection.get_client());
 }
 
-void Server::release_connection(const Connection& connection) {
-  gate_.release_client(connection.get_client());
+void Server::poll_peer_closes() {
+  if (connections_.size() > 1) {
+    poll_all_connections();
+  }
 }
 
-void Server::abandon_closed_connections(const Connection& connection) {
-  if (connections_.size() == 1) {
-    return;
+void Server::poll_all_connections() {
+  // A poll can move its connection to the end.
+  auto next = connections_.begin();
+  for (std::size_t remaining_count = connections_.size(); remaining_count > 0; --remaining_count) {
+    (next++)->poll_peer_close();
   }
-  // Any other connection gets here itself before it starts a request. One over TCP may be only
-  // half-closed, so it continues until another connection starts a request.
+}
+
+void Server::record_peer_close(const Connection& connection) {
+  const auto position = std::ranges::find_if(
+      connections_, [&](const Connection& other) { return &other == &connection; });
+  connections_.splice(connections_.end(), connections_, position);
+}
+
+bool Server::must_wait_for_predecessor(const Connection& connection, ByteRange range) {
   for (Connection& other : connections_) {
-    if (&other == &connection ? !other.is_tcp() : other.is_tcp() || other.has_pending_requests()) {
-      other.abandon_if_closed();
+    if (&other == &connection && connection.has_peer_closed()) {
+      break;
+    }
+    if (other.has_final_write(range)) {
+      other.mark_awaited();
+      return true;
     }
   }
+  return false;
 }
 
 bool Server::mark_overlapped_writes(ByteRange range) {

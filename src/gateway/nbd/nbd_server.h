@@ -21,7 +21,8 @@ inline constexpr std::ptrdiff_t kMaxTcpHandshakeCount = 16;
 inline constexpr std::size_t kReceiveBufferBytes = 256U << 10;
 
 /// Exports one volume. No write from a connection that its client has closed takes effect after
-/// an overlapping request that was sent after that close.
+/// an overlapping request that was sent after that close. The writes that precede NBD_CMD_DISC take
+/// effect even so, and such a request waits for them.
 ///
 /// It admits one TCP client at a time, because the network may deliver the writes of a connection
 /// long after its client has closed it and connected again.
@@ -41,8 +42,10 @@ class Server final : private ConnectionOwner {
   void set_tcp_names(std::vector<std::string> names) { tcp_names_ = std::move(names); }
 
   /// It sends no error replies, because QEMU would pass them to the guest, whereas it repeats the
-  /// requests of a closed connection.
+  /// requests of a closed connection. The connections that may have final writes remain.
   void close_connections();
+  /// Requires close_connections. `completion` may destroy this object.
+  void wait_for_final_writes(Task completion);
   void remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate);
   /// Stops reading requests, and answers the pending ones only if they succeed.
   void suspend_connections();
@@ -51,8 +54,9 @@ class Server final : private ConnectionOwner {
 
  private:
   [[nodiscard]] bool admit_connection(const Connection& connection) override;
-  void release_connection(const Connection& connection) override;
-  void abandon_closed_connections(const Connection& connection) override;
+  void poll_peer_closes() override;
+  void record_peer_close(const Connection& connection) override;
+  bool must_wait_for_predecessor(const Connection& connection, ByteRange range) override;
   bool mark_overlapped_writes(ByteRange range) override;
   [[nodiscard]] bool has_repeated_requests() const override;
   [[nodiscard]] bool has_draining_connection() const override;
@@ -61,6 +65,10 @@ class Server final : private ConnectionOwner {
   Connection* add_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
                              OutputQuery query_output);
   void limit_tcp_handshakes();
+  void poll_all_connections();
+  /// Tells the gate how the client has ended the connection.
+  void report_end(Connection& connection);
+  void schedule_completions();
   /// Looks for connections that have outlived their processes, at doubling intervals.
   void schedule_process_check(Duration delay);
 
@@ -71,8 +79,11 @@ class Server final : private ConnectionOwner {
   std::vector<std::string> tcp_names_;
   Executor executor_;
   MemoryAccount connection_memory_;
+  /// The closed ones are in the order of their closes.
   std::list<Connection> connections_;
   Timer process_check_timer_;
+  std::vector<Task> completions_;
+  Timer completion_timer_;
 };
 
 }  // namespace kobalt::nbd

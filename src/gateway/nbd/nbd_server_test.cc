@@ -48,6 +48,13 @@ struct TestClient {
     send_bytes(to_byte_span(data));
   }
 
+  /// The server has read all input of a closed connection.
+  void deliver_close() {
+    is_closed = true;
+    ASSERT_NE(handler, nullptr);
+    handler->handle_close({ErrorCode::kUnavailable, "closed"});
+  }
+
   std::string receive_bytes(std::size_t size_bytes) {
     EXPECT_GE(received.size(), size_bytes);
     std::string bytes = received.substr(0, size_bytes);
@@ -147,6 +154,14 @@ class NbdServerTest : public ::testing::Test {
     client.send_option(Option::kGo, encode_go("disk"));
     EXPECT_EQ(client.receive_option_replies().back(), OptionReply::kAck);
     return client;
+  }
+
+  /// Completes the newest operation first, and includes those that start after a delay.
+  void complete_requests() {
+    do {
+      volume.complete_all();
+      scheduler.run_for(MemoryPool::kWaitTimeout);
+    } while (!volume.pending_operations.empty());
   }
 
   Scheduler scheduler{1};
@@ -355,7 +370,7 @@ TEST_F(NbdServerTest, AnswersPendingRequestsBeforeDisconnecting) {
 TEST_F(NbdServerTest, HoldsOnlyRequestsThatOverlapWriteOfClosedConnection) {
   TestClient& first = open_session();
   first.send_write(0, std::string(kBlockBytes, 'a'));
-  first.handler->handle_close({ErrorCode::kUnavailable, "closed"});
+  first.deliver_close();
 
   TestClient& second = open_session();
   second.send_write(kSectorBytes, std::string(kSectorBytes, 'b'));
@@ -369,7 +384,7 @@ TEST_F(NbdServerTest, HoldsOnlyRequestsThatOverlapWriteOfClosedConnection) {
 TEST_F(NbdServerTest, HoldsNoRequestForAChunkInWhichTheOrphanHasCompleted) {
   TestClient& first = open_session();
   first.send_write(kChunkBytes - kBlockBytes, std::string(2 * kBlockBytes, 'a'));
-  first.handler->handle_close({ErrorCode::kUnavailable, "closed"});
+  first.deliver_close();
 
   TestClient& second = open_session();
   second.send_write(kChunkBytes - kBlockBytes, std::string(kSectorBytes, 'b'));
@@ -392,34 +407,125 @@ TEST_F(NbdServerTest, DropsUnreadWritesOfReplacedConnection) {
   first.is_closed = true;
 
   open_session().send_write(0, std::string(kSectorBytes, 'b'));
-  volume.complete_all();
+  complete_requests();
+  first.deliver_close();
+  complete_requests();
   EXPECT_EQ(volume.contents[0], 'b');
 }
 
-TEST_F(NbdServerTest, DropsUnreadWriteOfClosedConnectionButReadsItsDisconnect) {
+TEST_F(NbdServerTest, DropsUnreadWriteOfConnectionThatClosedWithoutDisconnect) {
   TestClient& first = open_session();
-  TestClient& second = open_session();
+  const TestClient& second = open_session();
   first.is_closed = true;
-  second.send_write(0, std::string(kSectorBytes, 'b'));
-  volume.complete_all();
+  second.send_write(0, "b");
+  first.send_write(0, "aa");
+  first.deliver_close();
+  complete_requests();
+  EXPECT_EQ(volume.contents.substr(0, 2), std::string("b\0", 2));
+  EXPECT_EQ(gate.connection_count, 2);
+}
 
-  first.send_write(0, std::string(kSectorBytes, 'a'));
+TEST_F(NbdServerTest, RunsUnreadFinalWriteBeforeThatOfAnotherConnection) {
+  TestClient& first = open_session();
+  const TestClient& second = open_session();
+  first.is_closed = true;
+  second.send_write(0, "b");
+  complete_requests();
+
+  first.send_write(0, "aa");
   first.send_request({.command = Command::kDisconnect});
-  volume.complete_all();
-  EXPECT_EQ(volume.contents[0], 'b');
+  first.deliver_close();
+  complete_requests();
+  EXPECT_EQ(volume.contents.substr(0, 2), "ba");
   EXPECT_EQ(gate.connection_count, 1);
 }
 
-TEST_F(NbdServerTest, ReadsTheDisconnectOfAConnectionThatWasReplaced) {
+TEST_F(NbdServerTest, RunsFinalWritesOfSuccessiveConnectionsInOrder) {
+  std::vector<TestClient*> sessions;
+  for (int index = 0; index < 3; ++index) {
+    sessions.push_back(&open_session());
+    sessions.back()->is_closed = true;
+  }
+  for (const int index : {2, 1, 0}) {
+    sessions[index]->send_write(0, std::string(3 - index, static_cast<char>('a' + index)));
+    sessions[index]->send_request({.command = Command::kDisconnect});
+    sessions[index]->deliver_close();
+  }
+  complete_requests();
+  EXPECT_EQ(volume.contents.substr(0, 3), "cba");
+  EXPECT_EQ(gate.connection_count, 0);
+}
+
+TEST_F(NbdServerTest, FinalWritesBeyondTheBudgetHoldOnlyOverlappingRequests) {
+  TestClient& first = open_session();
+  for (std::size_t index = 0; index <= kSmallRequestLimit; ++index) {
+    first.send_write(index, "a");
+  }
+  first.send_request({.command = Command::kDisconnect});
+  first.deliver_close();
+
+  const TestClient& second = open_session();
+  second.send_write(kSmallRequestLimit + 1, "c");
+  second.send_write(kSmallRequestLimit, "b");
+  EXPECT_EQ(volume.pending_operations.size(), kSmallRequestLimit + 1);
+  complete_requests();
+  EXPECT_EQ(volume.contents.substr(kSmallRequestLimit - 1, 3), "abc");
+}
+
+TEST_F(NbdServerTest, DropsFinalWriteThatCouldRevertOneOfAnotherGateway) {
   TestClient& first = open_session();
   first.is_closed = true;
-  open_session().send_write(0, std::string(kSectorBytes, 'b'));
-  volume.complete_all();
-
-  first.send_write(0, std::string(kSectorBytes, 'a'));
+  open_session();
+  volume.other_writer_generation = volume.get_generation();
+  first.send_write(0, "a");
   first.send_request({.command = Command::kDisconnect});
-  volume.complete_all();
-  EXPECT_EQ(volume.contents[0], 'b');
+  first.deliver_close();
+  complete_requests();
+  EXPECT_EQ(volume.contents[0], '\0');
+  EXPECT_EQ(first.handler, nullptr);
+}
+
+TEST_F(NbdServerTest, StopWaitsForFinalWritesOfClientThatReceivesNoReply) {
+  const TestClient& client = open_session();
+  for (std::size_t index = 0; index <= kSmallRequestLimit; ++index) {
+    client.send_write(index, "a");
+  }
+  client.send_request({.command = Command::kDisconnect});
+  clients.back().is_closed = true;
+  server.close_connections();
+  bool is_complete = false;
+  server.wait_for_final_writes([&] { is_complete = true; });
+  scheduler.run_for(2 * kStallTimeout);
+  EXPECT_FALSE(is_complete);
+  complete_requests();
+  scheduler.run_for(2 * kStallTimeout);
+  EXPECT_TRUE(is_complete);
+  EXPECT_EQ(volume.contents[kSmallRequestLimit], 'a');
+}
+
+TEST_F(NbdServerTest, SavedSessionKeepsFinalWrites) {
+  Server stopping(loop, volume, gate, "disk", memory, memory);
+  proto::NbdSession session;
+  session.set_size_bytes(kVolumeBytes);
+  TestClient& before = clients.emplace_back();
+  stopping.resume_connection(std::make_unique<TestStream>(before), session);
+  gate.connection_count = 1;
+  before.send_write(0, "aa");
+  before.send_request({.command = Command::kDisconnect});
+  before.deliver_close();
+  stopping.suspend_connections();
+  volume.failure = ErrorCode::kFailedPrecondition;
+  complete_requests();
+  volume.failure.reset();
+
+  TestClient& after = clients.emplace_back();
+  after.is_closed = true;
+  server.resume_connection(std::make_unique<TestStream>(after),
+                           stopping.get_connections().front().save_session().value());
+  after.deliver_close();
+  open_session().send_write(0, "b");
+  complete_requests();
+  EXPECT_EQ(volume.contents.substr(0, 2), "ba");
   EXPECT_EQ(gate.connection_count, 1);
 }
 
@@ -430,7 +536,9 @@ TEST_F(NbdServerTest, HoldsWriteBehindRunningWriteOfConnectionWhoseCloseIsUnread
   first.is_closed = true;
 
   second.send_write(0, std::string(kSectorBytes, 'b'));
-  volume.complete_all();
+  first.deliver_close();
+  scheduler.run_for(MemoryPool::kWaitTimeout);
+  complete_requests();
   EXPECT_EQ(volume.contents[0], 'b');
 }
 
@@ -459,7 +567,11 @@ TEST_F(NbdServerTest, RefusesTcpClientUntilThePreviousOneIsClosed) {
   EXPECT_THAT(second.receive_option_replies(), ElementsAre(OptionReply::kErrorPolicy));
   EXPECT_NE(first.handler, nullptr);
   first.is_closed = true;
-  open_session();
+  open_session().send_write(0, "b");
+  first.send_write(0, "a");
+  first.deliver_close();
+  complete_requests();
+  EXPECT_EQ(volume.contents[0], 'b');
   EXPECT_EQ(first.handler, nullptr);
   EXPECT_NE(local.handler, nullptr);
 }
@@ -505,7 +617,7 @@ TEST_F(NbdServerTest, TcpExportOmitsTheVolumeNameThatItRefuses) {
 }
 
 TEST_F(NbdServerTest, OnlyDisconnectCommandReleasesClient) {
-  open_session().handler->handle_close({ErrorCode::kUnavailable, "closed"});
+  open_session().deliver_close();
   open_session().send_request({.command = Command::kDisconnect});
   EXPECT_EQ(gate.connection_count, 1);
 
@@ -522,7 +634,9 @@ TEST_F(NbdServerTest, StartsNoRequestWhileOrphansHoldTheVolumesMemory) {
   for (std::size_t index = 0; index <= kOrphanCount; ++index) {
     TestClient& client = open_session();
     client.send_request({.size_bytes = kMaxIoBytes});
-    client.is_closed = index < kOrphanCount;
+    if (index < kOrphanCount) {
+      client.deliver_close();
+    }
   }
   EXPECT_EQ(volume.pending_operations.size(), kOrphanCount);
   volume.complete_newest();
