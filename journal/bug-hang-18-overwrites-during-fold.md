@@ -19,9 +19,30 @@ rest of the reserve to seals and overwrites.
 
 **Tests.** `PartialDiscardsOnFullDiskLeaveRoomForSealsAndOverwrites`, and `test_discards_of_parts_of_shared_blocks_succeed_on_a_full_cluster`.
 
-## Still open
+## Reads of a refused write's blocks
 
-| `ENOSPC` for | Why it remains |
-|---|---|
-| A read of a refused write's blocks, with one replica full and one down; of its whole chunk, if that is not reconciled | Only the third replica has the write. Sealing it without a second copy was tried, and let one lost disk make the block unreadable. The client would have to take the write back. |
-| A discard of part of a shared block, once such discards have filled the disk to 93.5% | Each needs a block, so any reserve ends. Ignoring the discard would return data where zeros are promised. |
+**Cause.** With one replica full and one down, only the third has the write. Its seal needs a merge into the full replica, and after 32 refused merges the
+reconciliation failed, and its reads with it.
+
+**Fix.** A refused merge is final only if every member has reported a digest. Until then the read waits, like any request without a safe quorum.
+
+**Why it cannot always succeed.** The old data may have been on the absent replica and on the one that the refused write overwrote, so only the absent one has it.
+The new data has one copy, and no room for a second. Sealing that copy was tried, and let one lost disk make a block unreadable after it had been read.
+
+**Tests.** `test_read_of_refused_writes_succeeds_with_one_replica_full_and_one_down`, and
+`ReplicationTest.ReconciliationWithoutSpaceToMergeHoldsReadsAndReleasesWrites`.
+
+## What remains
+
+A discard of part of a shared block fails once such discards have filled the disk to 93.5%. No design lets them all succeed, if a discarded range reads as
+zeros and a snapshot or a clone takes no space in proportion to its data:
+
+1. Take a volume with `n` blocks of random nonzero bytes, `k` clones of its snapshot, and a cluster with `f` free bits, reserves included.
+2. In each block of each clone, discard any subset of the first 7 sectors. The `2^(7nk)` outcomes all read differently, so each needs its own stored state.
+3. The snapshot keeps every block, so the discards free nothing, and the cluster has at most `2^f` states to tell the outcomes apart.
+4. Creating the clones reserved nothing that grows with `n`, so `7nk > f` is reachable. Then some discard must fail, wait for space, or be forgotten.
+
+Forgetting it returns data where zeros are promised. Waiting hides the cause, whereas on `ENOSPC` QEMU pauses the guest and reports it.
+
+The limit could be moved. A mask of zeroed sectors in the index would need an entry instead of a block, at the price of a new disk format and a merge of two
+layers in each read. Reserving those entries at each snapshot and clone would remove the limit, and with it their constant cost. Neither was built.

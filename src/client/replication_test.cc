@@ -224,14 +224,19 @@ TEST_F(ReplicationTest, WriteFailsWhenTheAlternativeToFullMemberStaysUnavailable
   EXPECT_EQ(write_pattern(0, kBlockBytes, 'a').error().code, ErrorCode::kNoSpace);
 }
 
-TEST_F(ReplicationTest, ReconciliationWithoutSpaceToMergeFailsReadsAndReleasesWrites) {
+TEST_F(ReplicationTest, ReconciliationWithoutSpaceToMergeHoldsReadsAndReleasesWrites) {
   servers[3]->stop_serving();
   servers[2]->write_error = ErrorCode::kNoSpace;
   crash_during_write(1, 'b');
-  EXPECT_EQ(read_sectors(0, kSectorBytes).error().code, ErrorCode::kNoSpace);
+  std::optional<Result<Buffer>> read;
+  volume->read_data(0, kSectorBytes, [&](Result<Buffer> result) { read = std::move(result); });
+  EXPECT_EQ(write_pattern(kBlockBytes, kBlockBytes, 'c').error().code, ErrorCode::kNoSpace);
+  scheduler.run_for(60s);
+  EXPECT_FALSE(read.has_value());
   servers[2]->write_error.reset();
   ASSERT_TRUE(write_pattern(0, kBlockBytes, 'c'));
   EXPECT_EQ(read_sectors(0, kSectorBytes), "c");
+  EXPECT_TRUE(read.has_value() && read->has_value());
 }
 
 TEST_F(ReplicationTest, AbandonedWriteLeavesOtherBlocksReadableWithoutSeal) {
@@ -241,7 +246,8 @@ TEST_F(ReplicationTest, AbandonedWriteLeavesOtherBlocksReadableWithoutSeal) {
   servers[2]->write_error = ErrorCode::kNoSpace;
   ASSERT_FALSE(write_pattern(0, kBlockBytes, 'b'));
   EXPECT_EQ(read_sectors(kBlockBytes, kSectorBytes), "a");
-  EXPECT_EQ(read_sectors(0, kSectorBytes).error().code, ErrorCode::kNoSpace);
+  scheduler.schedule_event(30s, [this] { servers[3]->start_serving(); });
+  EXPECT_EQ(read_sectors(0, kSectorBytes), ".");
 }
 
 TEST_F(ReplicationTest, ReadThatSawAbandonedWriteStartsOver) {

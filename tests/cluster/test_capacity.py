@@ -2,14 +2,15 @@
 
 import errno
 import itertools
+import os
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, GIB, MIB, wait_until
-from verified_load import connect_nbd, read_range, wait_for_export, write_range
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, GIB, MIB, TIMEOUT_SECONDS, wait_until
+from verified_load import connect_nbd, is_completed, read_range, wait_for_export, write_range
 
 DISK_BYTES = 128 * MIB
 
@@ -120,6 +121,32 @@ def test_reads_overwrites_and_discards_succeed_with_one_replica_full_and_one_dow
     (path,) = cluster.get_disk_paths("server-4")
     has_last_block = pieces[-1][-BLOCK_BYTES:] in path.read_bytes()
     assert has_last_block
+
+
+def test_read_of_refused_writes_succeeds_with_one_replica_full_and_one_down(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size=DISK_BYTES, partitions=16)
+    os.truncate(cluster.get_disk_paths("server-1")[0], 4 * DISK_BYTES)
+    wait_until(lambda: cluster.list_servers()["server-1"]["weight"] > 256, "the disk has grown")
+    offsets = range(0, 8 * CHUNK_BYTES, MIB)
+    handle = connect_nbd(cluster.create_and_attach_volume(offsets.stop))
+    fill_cluster(connect_nbd(cluster.create_and_attach_volume(GIB, "filler")))
+    cluster.kill_processes("server-3")
+    data = random.randbytes(MIB)
+    for offset in offsets:
+        assert not try_write(handle, offset, data)
+    buffers = [bytearray(MIB) for _ in offsets]
+    cookies = list(map(handle.aio_pread, buffers, offsets))
+    # A read whose merge does not fit waits. An error raises an exception.
+    deadline = time.monotonic() + 15
+    pending_cookies = [
+        cookie
+        for cookie in cookies
+        if not is_completed(handle, cookie, max(deadline - time.monotonic(), 0))
+    ]
+    cluster.start_processes("server-3")
+    assert all(is_completed(handle, cookie, TIMEOUT_SECONDS) for cookie in pending_cookies)
+    is_correct = all(buffer in (data, bytes(MIB)) for buffer in buffers)
+    assert is_correct
 
 
 def test_overwrites_succeed_on_a_full_cluster_while_a_snapshot_is_deleted(start_cluster):

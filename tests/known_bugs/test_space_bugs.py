@@ -1,9 +1,7 @@
 """Full replicas and full clusters."""
 
-import os
-
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, TIB, TIMEOUT_SECONDS, wait_until
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, TIB, TIMEOUT_SECONDS
 from known_bug import (
     SMALL_CLUSTER,
     check_symptom_absent,
@@ -11,7 +9,6 @@ from known_bug import (
     mark_known_bug,
     poll_until,
     run_process,
-    try_read,
     wait_for_request,
 )
 from verified_load import (
@@ -48,23 +45,6 @@ def test_discards_of_parts_of_shared_blocks_succeed_beyond_their_reserve(cluster
     fill_cluster(cluster)
     for offset in range(0, CHUNK_BYTES, BLOCK_BYTES):
         outcome = wait_for_request(handle, handle.aio_trim(512, offset), TIMEOUT_SECONDS)
-        check_symptom_absent(outcome != "ENOSPC", f"ENOSPC at offset={offset}")
-
-
-@mark_known_bug("HANG-18")
-def test_read_of_refused_writes_succeeds_with_one_replica_full_and_one_down(cluster):
-    size_bytes = 8 * CHUNK_BYTES
-    os.truncate(cluster.get_disk_paths("server-1")[0], 512 * MIB)
-    wait_until(lambda: cluster.list_servers()["server-1"]["weight"] > 256, "the disk has grown")
-    handle = connect_nbd(cluster.create_and_attach_volume(size_bytes))
-    fill_cluster(cluster)
-    cluster.kill_processes("server-3")
-    offsets = range(0, size_bytes, MIB)
-    for offset in offsets:
-        cookie = start_write(handle, offset, NEW_BLOCK * (MIB // BLOCK_BYTES))
-        assert wait_for_request(handle, cookie, TIMEOUT_SECONDS) == "ENOSPC"
-    for offset in offsets:
-        outcome = try_read(handle, offset, TIMEOUT_SECONDS, MIB)
         check_symptom_absent(outcome != "ENOSPC", f"ENOSPC at offset={offset}")
 
 

@@ -67,9 +67,10 @@ ReconcileActions ReconcileMachine::handle_reply(RequestTag tag, const Result<Dig
       !is_every_member_present_) {
     chunks_.reconciled.record_blocked_merge(chunk_index_);
   }
+  // With an absent member's digest, the full member's may have a quorum without a merge.
   const bool is_permanent =
-      get_error_code(reply) == ErrorCode::kNoSpace ||
-      (get_error_code(reply) == ErrorCode::kCorrupted && is_every_member_present_);
+      is_every_member_present_ && (get_error_code(reply) == ErrorCode::kNoSpace ||
+                                   get_error_code(reply) == ErrorCode::kCorrupted);
   if (state_ == State::kMerging && is_permanent && ++failed_merge_count_ == kMaxFailedMergeCount) {
     error_ = reply.error();
     return {.outcome = Outcome::kFailed};
