@@ -16,7 +16,12 @@ clients died with it.
 
 **Cost.** A guest that returns to such a machine needs the address that the attach prints.
 
-**Remainder.** A socket that is passed on and closed again before the gateway has seen its first process exit, which it checks at
-intervals of 10 ms to 5 s, looks like a client that exited. Its holder is then like a client that has never connected.
+**Found by a review of that fix:**
 
-**Tests.** `test_access_tokens.py`, and `reconnect_stale_clients` with visible, invisible and passed clients. There is no Promela model yet.
+| Fault | Fix |
+|---|---|
+| A passed socket that closed before the gateway had seen it outlive its first process looked like a client that exited. | On NBD, the kernel states the sender of each request (`SO_PASSCRED`), and another sender marks the socket as passed. On vhost-user, the gateway checks the process when a guest starts and when it closes the connection itself. A holder that sent nothing is like a client that has never connected. |
+| A revocation by release 0.2.0 has no boot id, so the path stayed and only pids protected it. | It counts as one under an unknown kernel, so the next attach there changes the path. A revocation without a socket's client has a reserved boot id, to tell the two apart. |
+| After `detach --force` and a reboot the path rightly stayed, but every process older than the runtime directory was refused. | That refusal applies only if a revoked client may run under the present kernel. |
+
+**Tests.** `test_access_tokens.py`, and `reconnect_stale_clients` with visible, invisible and passed clients. `export_sessions_test.cc`, and the model `spec/socket_paths.pml`.

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <climits>
+#include <cstring>
 #include <utility>
 
 #include "io/socket_factory.h"
@@ -55,6 +56,17 @@ void SocketStream::adopt_socket(FileDescriptor socket) {
   start_watching(std::move(socket), State::kWritable);
   remaining_setup_count_ = kSetupReceiveCount;
   set_low_priority(true);
+}
+
+void SocketStream::watch_senders(Task handler) {
+  constexpr int kIsEnabled = 1;
+  ucred peer{};
+  socklen_t size_bytes = sizeof(peer);
+  if (::getsockopt(get_descriptor(), SOL_SOCKET, SO_PEERCRED, &peer, &size_bytes) == 0 &&
+      ::setsockopt(get_descriptor(), SOL_SOCKET, SO_PASSCRED, &kIsEnabled, sizeof(int)) == 0) {
+    peer_pid_ = peer.pid;
+    other_sender_handler_ = std::move(handler);
+  }
 }
 
 void SocketStream::send_bytes(ByteSpan bytes) {
@@ -159,10 +171,30 @@ void SocketStream::start_watching(Result<FileDescriptor> socket, State state) {
   }
 }
 
+ssize_t SocketStream::receive_and_check_sender(const Buffer& buffer) {
+  iovec vector{.iov_base = buffer.data(), .iov_len = buffer.size()};
+  // The credentials fill it, so no descriptor can be received.
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(ucred))> control{};
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size_bytes = ::recvmsg(get_descriptor(), &message, 0);
+  const cmsghdr* header = size_bytes > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (header != nullptr && header->cmsg_type == SCM_CREDENTIALS) {
+    ucred sender{};
+    std::memcpy(&sender, CMSG_DATA(header), sizeof(sender));
+    if (sender.pid != peer_pid_) {
+      std::exchange(other_sender_handler_, nullptr)();
+    }
+  }
+  return size_bytes;
+}
+
 void SocketStream::receive_bytes() {
   // The handler may destroy this stream, and keep reading the bytes.
   const Buffer buffer = receive_buffer_;
-  const ssize_t size_bytes = ::recv(get_descriptor(), buffer.data(), buffer.size(), 0);
+  const ssize_t size_bytes = other_sender_handler_ ? receive_and_check_sender(buffer) : ::recv(get_descriptor(), buffer.data(), buffer.size(), 0);
   if (size_bytes > 0) {
     // The bytes may have arrived long after the iteration began, if the process was paused.
     loop_.update_time();

@@ -32,6 +32,9 @@ class SocketStream final : public Stream, private DescriptorWatcher {
 
   /// After a failed send, the bytes that have arrived are still delivered before handle_close.
   void keep_input_after_send_failure() { keeps_input_ = true; }
+  /// Follows adopt_socket, for a Unix socket. `handler` runs once, before the first bytes are
+  /// delivered that another process than the connecting one has sent. It must not destroy the stream.
+  void watch_senders(Task handler);
 
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
   void send_bytes(ByteSpan bytes) override;
@@ -62,6 +65,8 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   void connect_socket(const Result<SocketAddress>& address);
   void start_watching(Result<FileDescriptor> socket, State state);
   void receive_bytes();
+  /// Like recv.
+  ssize_t receive_and_check_sender(const Buffer& buffer);
   void update_events();
   [[nodiscard]] std::uint32_t get_required_events() const;
   void close_with_error(const Error& error);
@@ -75,6 +80,8 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   bool should_postpone_failure_ = false;
   /// The receive calls until an accepted connection counts as established.
   std::uint8_t remaining_setup_count_ = 0;
+  pid_t peer_pid_ = 0;
+  Task other_sender_handler_;
   SendQueue queue_;
   Lifetime lifetime_;
 };

@@ -6,6 +6,7 @@ import os
 import shutil
 import socket
 import stat
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -167,6 +168,22 @@ def test_detach_under_a_passed_socket_changes_the_address(cluster, has_crashed):
             cluster.start_processes("gateway-1")
         cluster.run_kobalt("volume", "detach", "disk")
         assert cluster.attach_volume("disk") != uri
+
+
+def test_passed_socket_that_closes_before_its_first_process_exits_changes_the_address(cluster):
+    uri = cluster.create_and_attach_volume(VOLUME_BYTES)
+    with socket.socket(socket.AF_UNIX) as connection:
+        script = CONNECT_SCRIPT + "print(flush=True)\nimport signal\nsignal.pause()"
+        command = [sys.executable, "-c", script, get_socket_path(uri)]
+        with subprocess.Popen(command, stdin=connection, stdout=subprocess.PIPE) as process:
+            process.stdout.readline()
+            flush_request = struct.pack(">IHHQQI", 0x25609513, 0, 3, 1, 0, 0)
+            connection.sendall(flush_request)
+            assert connection.recv(16, socket.MSG_WAITALL)[4:8] == bytes(4)
+            connection.shutdown(socket.SHUT_RDWR)
+            process.kill()
+    cluster.run_kobalt("volume", "detach", "disk")
+    assert cluster.attach_volume("disk") != uri
 
 
 @pytest.mark.parametrize("is_migration", [False, True])

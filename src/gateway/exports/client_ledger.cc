@@ -6,6 +6,16 @@
 #include "base/mutation.h"
 
 namespace kobalt {
+namespace {
+
+/// Holds only where the monitors could not change the path, before an upgrade is finalized.
+bool shares_path_with_revoked_client(const proto::ExportRecord& record) {
+  const std::uint64_t boot_id = record.gateway().boot_id();
+  return record.revocation_count() > 0 && record.session_token() == 0 &&
+         (record.revoked_boot_id() == 0 || boot_id == 0 || record.revoked_boot_id() == boot_id);
+}
+
+}  // namespace
 
 bool is_same_session(const proto::LocalExport& previous, const proto::LocalExport& next) {
   if (previous.access_token() == 0) {
@@ -69,8 +79,8 @@ Result<void> ClientLedger::admit_client(const proto::ClientId& client) {
                       "and attach it again",
                       client.process().pid());
   }
-  if (state_.record().revocation_count() > 0 && clients.complete_since_count() > 0 &&
-      state_.record().session_token() == 0 && host_.predates_directory(client.process())) {
+  if (shares_path_with_revoked_client(state_.record()) && clients.complete_since_count() > 0 &&
+      host_.predates_directory(client.process())) {
     return make_error(ErrorCode::kFenced,
                       "pid={} is older than the gateway's runtime directory, and may be a client "
                       "of an attachment that has ended",

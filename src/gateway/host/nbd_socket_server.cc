@@ -81,7 +81,7 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
               resources.connection_memory),
       listeners_(loop, resources.socket_group,
                  [this](FileDescriptor socket, const proto::ClientId& client) {
-                   auto stream = make_stream(std::move(socket));
+                   auto stream = make_stream(std::move(socket), client);
                    auto query = make_output_query(*stream, client);
                    server_.accept_connection(std::move(stream), client, std::move(query));
                    schedule_silence_check();
@@ -89,7 +89,7 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
       silence_timer_(loop) {
   state_.clear_clients();
   for (SuspendedConnection& connection : handoff_.take_connections(state_)) {
-    auto stream = make_stream(std::move(connection.socket));
+    auto stream = make_stream(std::move(connection.socket), connection.session.client());
     auto query = make_output_query(*stream, connection.session.client());
     server_.resume_connection(std::move(stream), connection.session, std::move(query));
   }
@@ -150,10 +150,13 @@ void NbdSocketServer::schedule_silence_check() {
   }
 }
 
-std::unique_ptr<SocketStream> NbdSocketServer::make_stream(FileDescriptor socket) {
+std::unique_ptr<SocketStream> NbdSocketServer::make_stream(FileDescriptor socket, const proto::ClientId& client) {
   auto stream = std::make_unique<SocketStream>(loop_, receive_buffer_);
   stream->keep_input_after_send_failure();
   stream->adopt_socket(std::move(socket));
+  if (client.process().pid() != 0) {
+    stream->watch_senders([this, &watched = *stream] { server_.mark_passed_on(watched); });
+  }
   return stream;
 }
 

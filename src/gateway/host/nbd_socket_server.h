@@ -24,7 +24,7 @@ class NbdSocketServer final : public ExportServer {
   void suspend_serving() override;
 
  private:
-  std::unique_ptr<SocketStream> make_stream(FileDescriptor socket);
+  std::unique_ptr<SocketStream> make_stream(FileDescriptor socket, const proto::ClientId& client);
   /// Closes the connections of vanished clients, periodically while a TCP connection exists.
   void schedule_silence_check();
 

@@ -60,6 +60,7 @@ void Connection::resume_session(const proto::NbdSession& session) {
   repeated_request_count_ = session.repeated_request_count();
   repeated_write_generation_ = session.write_generation();
   open_generation_ = session.open_generation();
+  is_passed_on_ = session.is_passed_on();
   poll_peer_close();
   is_resuming_ = true;
   handle_bytes(to_byte_span(session.input()));
@@ -93,6 +94,7 @@ std::optional<proto::NbdSession> Connection::save_session() const {
     session.set_write_generation(std::min(session.write_generation(), write.generation));
   }
   session.set_open_generation(open_generation_);
+  session.set_is_passed_on(is_passed_on_);
   session.set_reply_prefix_bytes(writer_.get_prefix_bytes());
   StringWriter input(*session.mutable_input());
   executor_.visit_pending_requests(*this, [&](const GuestRequest& request, const Buffer& payload) {

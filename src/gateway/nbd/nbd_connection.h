@@ -106,9 +106,9 @@ class Connection final : private StreamHandler, private RequestSource {
   [[nodiscard]] bool is_admitted() const { return !handshake_; }
   /// Whether its end is to be reported with ClientGate::record_close.
   [[nodiscard]] bool belongs_to_process() const {
-    return is_admitted() && !is_tcp() && !has_disconnected_ && !has_outlived_process_;
+    return is_admitted() && !is_tcp() && !has_disconnected_ && !is_passed_on_;
   }
-  void mark_process_exited() { has_outlived_process_ = true; }
+  void mark_passed_on() { is_passed_on_ = true; }
 
  private:
   enum class State {
@@ -188,7 +188,7 @@ class Connection final : private StreamHandler, private RequestSource {
   bool is_awaited_ = false;
   bool is_end_reported_ = false;
   /// The socket was passed on, as to the kernel, so an unknown process may reconnect for it.
-  bool has_outlived_process_ = false;
+  bool is_passed_on_ = false;
   /// Whether the running call of consume_bytes has looked for closed connections.
   bool has_polled_ = false;
   /// Present until the handshake succeeds.

@@ -46,6 +46,14 @@ void Server::resume_connection(std::unique_ptr<Stream> stream, const proto::NbdS
   }
 }
 
+void Server::mark_passed_on(const Stream& stream) {
+  for (Connection& connection : connections_) {
+    if (&connection.get_stream() == &stream) {
+      connection.mark_passed_on();
+    }
+  }
+}
+
 void Server::close_connections() {
   poll_all_connections();
   for (Connection& connection : connections_) {
@@ -134,7 +142,7 @@ void Server::schedule_process_check(Duration delay) {
       // In this order, because a process closes its own sockets before it has exited.
       if (connection.belongs_to_process() && gate_.has_exited(connection.get_client()) &&
           !connection.get_stream().is_peer_closed()) {
-        connection.mark_process_exited();
+        connection.mark_passed_on();
       }
     }
     if (std::ranges::any_of(connections_, &Connection::belongs_to_process)) {

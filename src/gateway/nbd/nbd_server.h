@@ -38,6 +38,8 @@ class Server final : private ConnectionOwner {
   /// Continues a session that the gate has admitted in an earlier process.
   void resume_connection(std::unique_ptr<Stream> stream, const proto::NbdSession& session,
                          OutputQuery query_output = {});
+  /// Another process than the one that connected has sent bytes on `stream`.
+  void mark_passed_on(const Stream& stream);
   /// Sets the export names of which a new TCP client must know one.
   void set_tcp_names(std::vector<std::string> names) { tcp_names_ = std::move(names); }
 

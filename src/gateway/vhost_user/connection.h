@@ -38,6 +38,9 @@ class Connection final : private DescriptorWatcher {
   [[nodiscard]] bool is_peer_closed() const;
   [[nodiscard]] const proto::ClientId& get_client() const { return client_; }
   Session& get_session() { return session_; }
+  /// Whether the socket is known to have outlived the process that connected.
+  [[nodiscard]] bool is_passed_on() const { return is_passed_on_; }
+  void mark_passed_on() { is_passed_on_ = true; }
 
  private:
   enum class State : std::uint8_t { kHeader, kPayload, kHandling };
@@ -62,6 +65,7 @@ class Connection final : private DescriptorWatcher {
   Session session_;
   State state_ = State::kHeader;
   bool has_logged_failure_ = false;
+  bool is_passed_on_ = false;
   Header header_{};
   Body request_;
   /// The part of `header_` or of the payload that has not arrived yet.

@@ -53,11 +53,16 @@ void Server::close_connections() {
 void Server::remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate) {
   connections_.remove_if([&](const Connection& connection) {
     const bool is_removed = predicate(connection);
-    if (is_removed) {
+    if (is_removed && !connection.is_passed_on() && !has_outlived_process(connection)) {
       gate_.record_close(connection.get_client());
     }
     return is_removed;
   });
+}
+
+bool Server::has_outlived_process(const Connection& connection) const {
+  // In this order, because a process closes its own sockets before it has exited.
+  return gate_.has_exited(connection.get_client()) && !connection.is_peer_closed();
 }
 
 bool Server::admit_guest(const proto::ClientId& client) {
@@ -80,7 +85,12 @@ void Server::add_connection(FileDescriptor socket, FileDescriptor back_end_chann
         remove_connections_if([&](const Connection& other) { return &other == &closed; });
       });
   connections_.back().get_session().set_guest_handler(
-      [this, client] { return volume_.is_read_only() || admit_guest(client); });
+      [this, &connection = connections_.back()] {
+        if (has_outlived_process(connection)) {
+          connection.mark_passed_on();
+        }
+        return volume_.is_read_only() || admit_guest(connection.get_client());
+      });
   connections_.back().get_session().set_back_end_channel(std::move(back_end_channel));
   if (!connections_.back().adopt_socket(std::move(socket))) {
     connections_.pop_back();

@@ -32,6 +32,7 @@ class Server {
 
  private:
   void remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate);
+  [[nodiscard]] bool has_outlived_process(const Connection& connection) const;
   bool admit_guest(const proto::ClientId& client);
   void add_connection(FileDescriptor socket, FileDescriptor back_end_channel,
                       const proto::ClientId& client);

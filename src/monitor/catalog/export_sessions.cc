@@ -1,6 +1,8 @@
 #include "monitor/catalog/export_sessions.h"
 
 #include <algorithm>
+#include <limits>
+#include <optional>
 
 #include "base/mutation.h"
 #include "protocol/messages/export_address.h"
@@ -10,6 +12,8 @@ namespace {
 
 /// A detached volume that has more records gets a new access token, which needs none.
 constexpr int kMaxEndedRecordCount = 64;
+/// The ExportRecord.revoked_boot_id of revocations that left no client of the Unix socket.
+constexpr std::uint64_t kNoSocketClient = std::numeric_limits<std::uint64_t>::max();
 
 template <typename Records>
 auto* find_record(Records& records, const std::string& gateway_name) {
@@ -39,15 +43,24 @@ bool may_have_socket_clients(const proto::ExportRecord& record) {
           record.session_id() == record.first_session_id());
 }
 
+std::optional<std::uint64_t> get_revoked_boot_id(const proto::ExportRecord& record) {
+  // Release 0.2.0 counted a revocation without a boot id, which is therefore unknown.
+  const bool has_socket_client = record.has_revoked_boot_id()
+                                     ? record.revoked_boot_id() != kNoSocketClient
+                                     : record.revocation_count() > 0;
+  return has_socket_client ? std::optional(record.revoked_boot_id()) : std::nullopt;
+}
+
 /// Returns whether a revoked client of `record` could connect to the sender of `request`.
 bool has_revoked_client_at(const proto::ExportRecord& record,
                            const proto::OpenExportRequest& request) {
   const proto::GatewayIdentity& sender = request.gateway();
   const bool has_name = record.gateway().name() == sender.name();
-  if (record.revoked_boot_id() == 0 || sender.boot_id() == 0) {
-    return record.has_revoked_boot_id() && has_name;
+  const std::optional<std::uint64_t> boot_id = get_revoked_boot_id(record);
+  if (boot_id.value_or(0) == 0 || sender.boot_id() == 0) {
+    return boot_id && has_name;
   }
-  return record.revoked_boot_id() == sender.boot_id() &&
+  return boot_id == sender.boot_id() &&
          (has_name || record.socket_directory() == request.settings().socket_directory());
 }
 
@@ -59,10 +72,12 @@ proto::ExportRecord build_ended_record(const proto::ExportRecord& record) {
   if (!may_have_clients(record) || is_mutated("token_revocation_keeps_tcp_name")) {
     ended.set_tcp_name(record.tcp_name());
   }
-  if (may_have_socket_clients(record) || record.has_revoked_boot_id()) {
+  if (may_have_socket_clients(record) || get_revoked_boot_id(record)) {
     ended.set_revoked_boot_id(may_have_socket_clients(record) ? record.gateway().boot_id()
                                                               : record.revoked_boot_id());
     ended.set_socket_directory(record.socket_directory());
+  } else if (ended.revocation_count() > 0) {
+    ended.set_revoked_boot_id(kNoSocketClient);
   }
   return ended;
 }
