@@ -194,7 +194,9 @@ ssize_t SocketStream::receive_and_check_sender(const Buffer& buffer) {
 void SocketStream::receive_bytes() {
   // The handler may destroy this stream, and keep reading the bytes.
   const Buffer buffer = receive_buffer_;
-  const ssize_t size_bytes = other_sender_handler_ ? receive_and_check_sender(buffer) : ::recv(get_descriptor(), buffer.data(), buffer.size(), 0);
+  const ssize_t size_bytes = other_sender_handler_
+                                 ? receive_and_check_sender(buffer)
+                                 : ::recv(get_descriptor(), buffer.data(), buffer.size(), 0);
   if (size_bytes > 0) {
     // The bytes may have arrived long after the iteration began, if the process was paused.
     loop_.update_time();

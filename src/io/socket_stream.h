@@ -33,7 +33,8 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   /// After a failed send, the bytes that have arrived are still delivered before handle_close.
   void keep_input_after_send_failure() { keeps_input_ = true; }
   /// Follows adopt_socket, for a Unix socket. `handler` runs once, before the first bytes are
-  /// delivered that another process than the connecting one has sent. It must not destroy the stream.
+  /// delivered that another process than the connecting one has sent. It must not destroy the
+  /// stream.
   void watch_senders(Task handler);
 
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }

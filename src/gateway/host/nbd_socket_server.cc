@@ -150,7 +150,8 @@ void NbdSocketServer::schedule_silence_check() {
   }
 }
 
-std::unique_ptr<SocketStream> NbdSocketServer::make_stream(FileDescriptor socket, const proto::ClientId& client) {
+std::unique_ptr<SocketStream> NbdSocketServer::make_stream(FileDescriptor socket,
+                                                           const proto::ClientId& client) {
   auto stream = std::make_unique<SocketStream>(loop_, receive_buffer_);
   stream->keep_input_after_send_failure();
   stream->adopt_socket(std::move(socket));

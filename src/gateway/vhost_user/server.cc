@@ -84,13 +84,12 @@ void Server::add_connection(FileDescriptor socket, FileDescriptor back_end_chann
       loop_, executor_, identity_, client, idle_handler_, [this](const Connection& closed) {
         remove_connections_if([&](const Connection& other) { return &other == &closed; });
       });
-  connections_.back().get_session().set_guest_handler(
-      [this, &connection = connections_.back()] {
-        if (has_outlived_process(connection)) {
-          connection.mark_passed_on();
-        }
-        return volume_.is_read_only() || admit_guest(connection.get_client());
-      });
+  connections_.back().get_session().set_guest_handler([this, &connection = connections_.back()] {
+    if (has_outlived_process(connection)) {
+      connection.mark_passed_on();
+    }
+    return volume_.is_read_only() || admit_guest(connection.get_client());
+  });
   connections_.back().get_session().set_back_end_channel(std::move(back_end_channel));
   if (!connections_.back().adopt_socket(std::move(socket))) {
     connections_.pop_back();
