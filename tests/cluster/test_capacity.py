@@ -10,7 +10,14 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, GIB, MIB, TIMEOUT_SECONDS, wait_until
-from verified_load import connect_nbd, is_completed, read_range, wait_for_export, write_range
+from verified_load import (
+    connect_nbd,
+    is_completed,
+    read_range,
+    start_write,
+    wait_for_export,
+    write_range,
+)
 
 DISK_BYTES = 128 * MIB
 
@@ -131,9 +138,10 @@ def test_read_of_refused_writes_succeeds_with_one_replica_full_and_one_down(star
     handle = connect_nbd(cluster.create_and_attach_volume(offsets.stop))
     fill_cluster(connect_nbd(cluster.create_and_attach_volume(GIB, "filler")))
     cluster.kill_processes("server-3")
-    data = random.randbytes(MIB)
-    for offset in offsets:
-        assert not try_write(handle, offset, data)
+    block = random.randbytes(BLOCK_BYTES)
+    for cookie in [start_write(handle, offset, block * (MIB // BLOCK_BYTES)) for offset in offsets]:
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            is_completed(handle, cookie, TIMEOUT_SECONDS)
     buffers = [bytearray(MIB) for _ in offsets]
     cookies = list(map(handle.aio_pread, buffers, offsets))
     # A read whose merge does not fit waits. An error raises an exception.
@@ -145,8 +153,13 @@ def test_read_of_refused_writes_succeeds_with_one_replica_full_and_one_down(star
     ]
     cluster.start_processes("server-3")
     assert all(is_completed(handle, cookie, TIMEOUT_SECONDS) for cookie in pending_cookies)
-    is_correct = all(buffer in (data, bytes(MIB)) for buffer in buffers)
+    # A refused write is atomic only per block.
+    data = b"".join(buffers)
+    blocks = {data[offset : offset + BLOCK_BYTES] for offset in range(0, len(data), BLOCK_BYTES)}
+    is_correct = blocks <= {block, bytes(BLOCK_BYTES)}
     assert is_correct
+    is_stable = all(read_range(handle, offset, MIB) == data[offset:][:MIB] for offset in offsets)
+    assert is_stable
 
 
 def test_overwrites_succeed_on_a_full_cluster_while_a_snapshot_is_deleted(start_cluster):
