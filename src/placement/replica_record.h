@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "placement/cluster_map.h"
+
+namespace kobalt {
+
+/// What a server stores of a partition of which it is or was a member. See docs/row-recovery.md.
+struct ReplicaRecord {
+  /// The latest serving row with the server or, once it has left, the first one without it.
+  PartitionRow row;
+  /// An epoch whose map had that row.
+  Epoch epoch = 0;
+  /// The server left for a row with another `forced_epoch`, so its copy may have writes that the
+  /// members lack.
+  bool is_divergent = false;
+
+  friend bool operator==(const ReplicaRecord&, const ReplicaRecord&) = default;
+};
+
+using ReplicaRecords = absl::btree_map<PartitionId, ReplicaRecord>;
+
+/// Requires that no record is later than `epoch`.
+std::string encode_replica_records(const ReplicaRecords& records, Epoch epoch);
+
+/// Fails with kCorrupted on any malformed input.
+Result<ReplicaRecords> decode_replica_records(std::string_view bytes, Epoch epoch,
+                                              std::size_t partition_count);
+
+}  // namespace kobalt
