@@ -41,6 +41,7 @@ Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, 
       command_relay_(loop_, state_, gateways_, options_.lease_duration),
       membership_(tracker_, options_),
       disk_policy_(state_, tracker_, options_),
+      row_confirmation_(state_, tracker_),
       loss_acceptance_(state_, tracker_, loop_.generate_random()),
       plans_(loop_, state_, tracker_),
       map_sender_(loop_, state_.get_history()),
@@ -136,7 +137,11 @@ void Leader::save_all_positions(ChangeDraft& draft) {
 }
 
 void Leader::edit_map(ChangeDraft& draft) {
-  membership_.update_members(draft, loss_acceptance_.is_salvaging());
+  if (row_confirmation_.apply_inventories(draft)) {
+    has_uncommitted_drop_ = true;
+    return;
+  }
+  membership_.update_members(draft, loss_acceptance_.is_salvaging() || state_.get_history().get_unconfirmed_count() > 0);
   disk_policy_.update_disks(draft);
   if (loss_acceptance_.advance_salvage(draft,
                                        salvage_fence_.fence_holders(draft, loop_.get_time()))) {
@@ -208,6 +213,7 @@ Result<proto::HeartbeatReply> Leader::handle_heartbeat(proto::HeartbeatRequest r
                                                          options_.generation_page_size);
   }
   activity_.record_heartbeat(*server_id, request.samples());
+  row_confirmation_.handle_heartbeat(request, reply);
   tracker_.record_heartbeat(std::move(request));
   const ServerView& view = tracker_.get_view(*server_id);
   reply.set_report_sequence(view.report_sequence);
@@ -306,6 +312,7 @@ proto::ClusterStatus Leader::get_status(std::uint64_t check_round) {
   proto::ClusterStatus status = status_.build_status(check_round);
   expiry_checks_.add_to_status(status);
   lost_changes_.add_to_status(status);
+  row_confirmation_.add_to_status(status);
   return status;
 }
 

@@ -26,6 +26,7 @@
 #include "monitor/status/activity_table.h"
 #include "monitor/status/expiry_checks.h"
 #include "monitor/status/status_service.h"
+#include "monitor/recovery/row_confirmation.h"
 
 namespace kobalt {
 
@@ -116,6 +117,7 @@ class Leader {
   GatewayAuthorizer authorizer_{loop_, state_};
   MembershipPolicy membership_;
   DiskPolicy disk_policy_;
+  RowConfirmation row_confirmation_;
   LossAcceptance loss_acceptance_;
   SalvageFence salvage_fence_{state_, leases_};
   PlanCache plans_;

@@ -124,7 +124,7 @@ struct ServerEntry {
   Incarnation incarnation = 0;
 
   /// False for a server that is known only as a member of a recovered row.
-  [[nodiscard]] bool is_registered() const { return incarnation != 0; }
+  [[nodiscard]] bool is_registered() const { return !address.empty(); }
 
   friend bool operator==(const ServerEntry&, const ServerEntry&) = default;
 };

@@ -28,7 +28,6 @@ HeartbeatSender::HeartbeatSender(const ReplicaContext& context, Components compo
     : context_(context),
       components_(components),
       refusal_handler_(std::move(refusal_handler)),
-      nonmember_copies_(context),
       last_reply_time_(context.loop.get_time()),
       timer_(context.loop) {
   timer_.start({}, [this] { send_heartbeat(); });
@@ -89,13 +88,8 @@ void HeartbeatSender::save_known_state() {
     record.set_cluster_version(encode_version(context_.view.get_version()));
     record.set_epoch(context_.view.get_epoch());
     record.set_generation_revision(context_.view.get_generation_revision());
-    const DiskList changed_disks = context_.partitions.record_left_partitions()
-                                       ? context_.assignment.get_disks()
-                                       : DiskList{&disk};
-    for (Disk* changed_disk : changed_disks) {
-      // An error ends the incarnation.
-      changed_disk->save_record();
-    }
+    // An error ends the incarnation.
+    disk.save_record();
   }
 }
 
@@ -106,7 +100,6 @@ proto::HeartbeatRequest HeartbeatSender::build_request() {
     if (report_sequence_ != context_.partitions.get_change_count()) {
       report_sequence_ = context_.partitions.get_change_count();
       report_ = context_.partitions.build_report(components_.disks.get_disks());
-      nonmember_copies_.add_to_report(report_);
     }
     if (completed_check_round_ != check_round_ && components_.scheduler.is_idle() &&
         have_disks_responded(components_.disks.get_disks(),
@@ -114,6 +107,11 @@ proto::HeartbeatRequest HeartbeatSender::build_request() {
       completed_check_round_ = check_round_;
     }
     *request.mutable_deleted_copies() = components_.garbage_collector.get_deleted_copies();
+  }
+  if (inventory_epoch_ != 0) {
+    if (auto inventory = context_.partitions.build_inventory(std::exchange(inventory_epoch_, 0))) {
+      *request.mutable_inventory() = std::move(*inventory);
+    }
   }
   request.set_server_id(context_.options.server_id);
   request.set_incarnation(context_.incarnation);
@@ -150,6 +148,7 @@ void HeartbeatSender::handle_reply(const proto::HeartbeatReply& reply) {
   if (context_.is_stopping) {
     return;
   }
+  inventory_epoch_ = reply.inventory_epoch();
   delivered_report_sequence_ = reply.report_sequence();
   components_.garbage_collector.delete_copies(reply.copies_to_delete());
   components_.disk_controller.apply_orders(reply.disk_orders());

@@ -7,7 +7,6 @@
 #include "protocol/rpc/monitor_channel.h"
 #include "server/archive/archive_uploader.h"
 #include "server/disk_controller.h"
-#include "server/nonmember_copy_finder.h"
 #include "server/registrar.h"
 #include "server/repair/garbage_collector.h"
 #include "server/repair/repair_scheduler.h"
@@ -46,7 +45,8 @@ class HeartbeatSender {
   const ReplicaContext& context_;
   Components components_;
   absl::AnyInvocable<void(const Error&)> refusal_handler_;
-  NonmemberCopyFinder nonmember_copies_;
+  /// See HeartbeatReply.
+  Epoch inventory_epoch_ = 0;
   proto::PartitionReport report_;
   std::uint64_t report_sequence_ = 0;
   std::uint64_t delivered_report_sequence_ = 0;

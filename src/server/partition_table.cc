@@ -6,7 +6,6 @@
 #include <iterator>
 
 #include "base/mutation.h"
-#include "protocol/messages/commit_methods.h"
 #include "server/disk/partition_bitmap.h"
 
 namespace kobalt {
@@ -25,6 +24,7 @@ PartitionTable::PartitionTable(ServerId server_id, const ClusterView& view,
     : server_id_(server_id),
       view_(view),
       assignment_(assignment),
+      row_store_(server_id, view, assignment, [this] { invalidate_report(); }),
       is_member_(view.get_map().rows.size()),
       is_held_(view.get_map().rows.size()),
       copy_revisions_(view.get_map().rows.size()),
@@ -52,9 +52,8 @@ std::vector<RowChange> PartitionTable::follow_map(RecoveryState recovery) {
   std::ranges::set_difference(partitions_, left, std::back_inserter(remaining));
   partitions_.clear();
   std::ranges::set_union(remaining, changed, std::back_inserter(partitions_));
-  detect_restored_replicas();
-  assignment_.assign_partitions(partitions_);
-  fail_outdated_copies();
+  row_store_.follow_map(all_changed);
+  assignment_.assign_partitions(partitions_, view_.get_history().get_unconfirmed_count() == 0);
   std::vector<PartitionId> restarted = assignment_.take_changed_partitions();
   std::erase_if(restarted, [&](PartitionId partition_id) { return !is_member_[partition_id]; });
   for (const PartitionId partition_id : restarted) {
@@ -79,67 +78,6 @@ std::vector<RowChange> PartitionTable::follow_map(RecoveryState recovery) {
   followed_epoch_ = view_.get_epoch();
   ++change_count_;
   return changes;
-}
-
-void PartitionTable::detect_restored_replicas() {
-  Epoch previous_epoch = followed_epoch_;
-  const proto::DiskRecord* latest_record = nullptr;
-  for (const Disk* disk : followed_epoch_ == 0 ? assignment_.get_disks() : DiskList()) {
-    if (disk->get_record().epoch() > previous_epoch) {
-      latest_record = &disk->get_record();
-      previous_epoch = latest_record->epoch();
-    }
-  }
-  if (previous_epoch == 0 || !spans_recovery(previous_epoch, view_.get_epoch())) {
-    return;
-  }
-  for (const PartitionId partition_id : partitions_) {
-    if (!view_.get_map().rows[partition_id].replicas.contains(server_id_)) {
-      continue;
-    }
-    if (assignment_.find_disk(partition_id) == nullptr) {
-      assignment_.mark_unassigned_failure();
-    }
-    if (latest_record == nullptr
-            ? !is_member_[partition_id]
-            : contains_partition(latest_record->left_partitions(), partition_id)) {
-      outdated_partitions_.push_back(partition_id);
-    }
-  }
-}
-
-void PartitionTable::fail_outdated_copies() {
-  std::vector<PartitionId> writable;
-  for (const PartitionId partition_id : std::exchange(outdated_partitions_, {})) {
-    if (view_.get_map().rows[partition_id].has_member(server_id_)) {
-      (assignment_.is_writable(partition_id) ? writable : outdated_partitions_)
-          .push_back(partition_id);
-    }
-  }
-  if (!writable.empty()) {
-    assignment_.mark_failures(writable);
-  }
-}
-
-bool PartitionTable::record_left_partitions() {
-  if (!view_.is_finalized()) {
-    return false;
-  }
-  std::string bitmap;
-  for (PartitionId partition_id = 0; partition_id < is_member_.size(); ++partition_id) {
-    if (!is_member_[partition_id] && !assignment_.is_deleted(partition_id)) {
-      set_partition(bitmap, partition_id, true);
-    }
-  }
-  bool is_outdated = false;
-  for (Disk* disk : assignment_.get_disks()) {
-    proto::DiskRecord& record = disk->get_record();
-    is_outdated |=
-        record.left_partitions() != bitmap || spans_recovery(record.epoch(), followed_epoch_);
-    record.set_epoch(followed_epoch_);
-    record.set_left_partitions(bitmap);
-  }
-  return is_outdated;
 }
 
 std::vector<RowChange> PartitionTable::restart_partitions(
@@ -196,6 +134,10 @@ RowChange PartitionTable::follow_row(PartitionId partition_id) {
   }
   RowChange change{partition_id, progress_[partition_id].select_sources(
                                      previous ? previous.mapped() : PartitionRow(), row)};
+  // A pinned move may have committed, after which only its target received writes.
+  if (row.is_pinned || is_frozen(partition_id)) {
+    change.source_ids = is_frozen(partition_id) ? MemberList() : row.get_members();
+  }
   update_progress(partition_id,
                   [&](PartitionProgress& progress) { progress.set_row(row, server_id_); });
   return change;
@@ -246,7 +188,7 @@ void PartitionTable::add_to_report(PartitionId partition_id, proto::PartitionRep
   const Disk* disk = assignment_.find_disk(partition_id);
   const bool is_missing = disk == nullptr || !disk->is_serving();
   const bool is_failed =
-      is_missing || is_held_[partition_id] || progress.get_recovery() == RecoveryState::kDiskFailed;
+      is_missing || is_held_[partition_id] || row_store_.is_forked(partition_id) || progress.get_recovery() == RecoveryState::kDiskFailed;
   if (view_.get_map().rows[partition_id].target.contains(server_id_) &&
       progress.is_synchronized(has_dropped_writes(partition_id)) && !is_missing) {
     report.add_synchronized(partition_id);

@@ -10,6 +10,7 @@
 #include "server/cluster_view.h"
 #include "server/disk/disk_assignment.h"
 #include "server/partition_progress.h"
+#include "server/row_store.h"
 
 namespace kobalt {
 
@@ -37,10 +38,10 @@ class PartitionTable {
   /// they failed, and do not vote.
   void hold_partitions(std::span<const PartitionId> partition_ids);
 
-  /// Puts the followed epoch and the partitions that the server has left into the record of every
-  /// disk. Returns whether all must be saved, because a start from any older one would misjudge
-  /// which copies are outdated.
-  [[nodiscard]] bool record_left_partitions();
+  /// See RowStore::build_inventory.
+  std::optional<proto::ReplicaInventory> build_inventory(Epoch min_epoch) {
+    return row_store_.build_inventory(min_epoch);
+  }
 
   /// Returns how many rows of the whole map the last follow_map found changed, or 0 for the first.
   [[nodiscard]] std::uint32_t get_changed_row_count() const { return changed_row_count_; }
@@ -52,7 +53,22 @@ class PartitionTable {
   }
   /// Whether the server is a member and its store accepts changes of the partition at present.
   [[nodiscard]] bool has_copy(PartitionId partition_id) const {
-    return is_member(partition_id) && assignment_.is_writable(partition_id);
+    return is_member(partition_id) && assignment_.is_writable(partition_id) && !is_frozen(partition_id);
+  }
+  /// Whether the copy must be neither read nor changed, because a recovery has left its row
+  /// unconfirmed, or because it is forked.
+  [[nodiscard]] bool is_frozen(PartitionId partition_id) const {
+    return view_.get_map().rows[partition_id].is_unconfirmed() || row_store_.is_forked(partition_id);
+  }
+  /// Whether the row's move, if it has one, is durable on the copy's disk.
+  [[nodiscard]] bool is_move_stored(PartitionId partition_id) const {
+    return row_store_.is_stored(partition_id, view_.get_map().rows[partition_id].begin_epoch);
+  }
+  /// A replica serves no client before the row's accepted loss is durable on the copy's disk.
+  [[nodiscard]] bool may_serve_clients(PartitionId partition_id) const {
+    const PartitionRow& row = view_.get_map().rows[partition_id];
+    return !is_frozen(partition_id) && (row.forced_epoch == 0 || !row.replicas.contains(server_id_) ||
+            row_store_.is_stored(partition_id, row.forced_epoch));
   }
   [[nodiscard]] bool is_held(PartitionId partition_id) const { return is_held_[partition_id]; }
   /// Whether every partition is complete and none moves.
@@ -67,7 +83,7 @@ class PartitionTable {
   }
   /// Returns kDiskFailed for a copy that cannot be read, and kNone only for one that votes.
   [[nodiscard]] RecoveryState get_recovery(PartitionId partition_id) const {
-    if (assignment_.find_disk(partition_id) == nullptr) {
+    if (assignment_.find_disk(partition_id) == nullptr || row_store_.is_forked(partition_id)) {
       return RecoveryState::kDiskFailed;
     }
     return may_vote(partition_id) ? progress_[partition_id].get_recovery()
@@ -113,13 +129,9 @@ class PartitionTable {
 
  private:
   [[nodiscard]] bool may_vote(PartitionId partition_id) const {
-    return assignment_.is_writable(partition_id) && !is_held_[partition_id] &&
-           (view_.get_map().rows[partition_id].is_serving() || is_mutated("salvage_serves_early"));
+    return assignment_.is_writable(partition_id) && !is_held_[partition_id] && !row_store_.is_forked(partition_id) &&
+ (view_.get_map().rows[partition_id].is_serving() || is_mutated("salvage_serves_early"));
   }
-  /// A recovery since the last followed map may have lost moves, and restored rows in which the
-  /// server is a replica whose copy is deleted or outdated. Such a copy must start as failed.
-  void detect_restored_replicas();
-  void fail_outdated_copies();
   void reset_progress(PartitionId partition_id, RecoveryState recovery);
   void add_to_report(PartitionId partition_id, proto::PartitionReport& report) const;
   RowChange follow_row(PartitionId partition_id);
@@ -128,11 +140,10 @@ class PartitionTable {
   ServerId server_id_;
   const ClusterView& view_;
   DiskAssignment& assignment_;
+  RowStore row_store_;
   Epoch followed_epoch_ = 0;
   std::uint32_t changed_row_count_ = 0;
   std::vector<PartitionId> partitions_;
-  /// Restored replicas whose copy is not marked as failed yet, because its disk is absent.
-  std::vector<PartitionId> outdated_partitions_;
   /// Indexed by partition id.
   std::vector<bool> is_member_;
   std::vector<bool> is_held_;

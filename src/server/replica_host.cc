@@ -56,6 +56,7 @@ ReplicaHost::ReplicaHost(const Environment& environment, const RegisteredIncarna
   });
   context_.view.call_at_version(
       kCurrentVersion, lifetime_.guard([this] { rpc_server_.refuse_outdated_monitors(); }));
+  context_.view.call_when_enabled(Feature::kStoredRows, lifetime_.guard([this] { follow_map(); }));
   context_.view.set_observer(
       {[this] { handle_new_epoch(); },
        [this](const auto& volume_ids) { garbage_collector_.collect_volumes(volume_ids); },

@@ -6,8 +6,18 @@
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
+#include "base/units.h"
 
 namespace kobalt {
+namespace {
+
+/// Returns the part of a disk's record of at most 1 MiB that its bitmaps and other fields leave.
+std::size_t get_max_record_bytes(std::size_t partition_count) {
+  constexpr std::size_t kBitmapCount = 6;
+  return (960 * kKiB) - (kBitmapCount * partition_count / 8);
+}
+
+}  // namespace
 
 RowStore::RowStore(ServerId server_id, const ClusterView& view, DiskAssignment& assignment,
                    Task save_handler)
@@ -116,6 +126,11 @@ bool RowStore::update_record(PartitionId partition_id) {
 void RowStore::publish_records() {
   stored_rows_.set_epoch(view_.get_epoch());
   stored_rows_.set_records(encode_replica_records(records_, view_.get_epoch()));
+  if (stored_rows_.records().size() > get_max_record_bytes(is_forked_.size())) {
+    // The server then confirms no row, like one that has lost its disks.
+    stored_rows_.set_records(encode_replica_records({}, view_.get_epoch()));
+    stored_rows_.set_first_epoch(view_.get_epoch());
+  }
   for (Disk* disk : assignment_.get_disks()) {
     *disk->get_record().mutable_rows() = stored_rows_;
     disk->get_record().set_epoch(view_.get_epoch());

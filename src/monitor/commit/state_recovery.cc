@@ -17,6 +17,7 @@
 #include "placement/map_codec.h"
 #include "protocol/messages/commit_methods.h"
 #include "protocol/messages/layer_codec.h"
+#include "monitor/recovery/unconfirmed_rows.h"
 
 namespace kobalt {
 namespace {

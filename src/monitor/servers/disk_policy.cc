@@ -277,6 +277,10 @@ Result<void> DiskPolicy::validate_drain(const ChangeDraft& draft, ServerId serve
 }
 
 bool DiskPolicy::are_retained_copies_unneeded(ServerId server_id) const {
+  // The state may lack copies that an unconfirmed row needs.
+  if (state_.get_history().get_unconfirmed_count() > 0 || tracker_.awaits_inventory(server_id)) {
+    return false;
+  }
   const auto& copies = state_.get_retained_copies();
   for (auto copy = copies.lower_bound({server_id, 0});
        copy != copies.end() && copy->first.server_id == server_id; ++copy) {

@@ -135,7 +135,7 @@ bool Reconfiguration::has_usable_majority(const ServerSet& servers,
 
 void Reconfiguration::finish_move(PartitionId partition_id, bool includes_rebalances) {
   const PartitionRow& row = map_.rows[partition_id];
-  if (is_move_obsolete(partition_id)) {
+  if ((!row.is_pinned || is_mutated("rows_drop_pinned_move")) && is_move_obsolete(partition_id)) {
     edit_row(partition_id, {.replicas = row.replicas});
     has_dropped_move_ = true;
   } else if ((includes_rebalances || get_survivors(partition_id).size() < kReplicaCount) &&
@@ -192,6 +192,10 @@ bool Reconfiguration::can_commit_move(PartitionId partition_id) const {
   const std::size_t synchronized_count = std::ranges::count_if(row.target, is_synchronized);
   if (is_mutated("r9_commit_without_majority")) {
     return true;
+  }
+  // Only its commit ends a pinned move.
+  if (row.is_pinned && is_move_obsolete(partition_id)) {
+    return row.target.has_majority(is_synchronized);
   }
   const std::size_t survivor_count = get_survivors(partition_id).size();
   const auto count_complete = [&](const ServerSet& servers) {
@@ -291,7 +295,7 @@ void Reconfiguration::begin_move(PartitionId partition_id, const ServerSet& targ
   const ServerSet& replicas = map_.rows[partition_id].replicas;
   const auto is_usable = [&](ServerId server_id) {
     return !is_lost(server_id, partition_id) &&
-           (replicas.contains(server_id) || tracker_.is_up(server_id));
+           (replicas.contains(server_id) || (tracker_.is_up(server_id) && !state_.get_servers().at(server_id).needs_inventory()));
   };
   const std::size_t min_target_size = std::min<std::size_t>(kReplicaCount, replicas.size() + 1);
   if (target.size() < min_target_size || !std::ranges::all_of(target, is_usable) ||
@@ -339,7 +343,8 @@ void Reconfiguration::add_second_replicas(const std::vector<PartitionId>& partit
   }
 }
 
-void Reconfiguration::edit_row(PartitionId partition_id, const PartitionRow& row) {
+void Reconfiguration::edit_row(PartitionId partition_id, PartitionRow row) {
+  row.forced_epoch = map_.rows[partition_id].forced_epoch;
   draft_.put_row(partition_id, row);
   ++move_edit_count_;
 }

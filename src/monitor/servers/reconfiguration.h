@@ -58,7 +58,7 @@ class Reconfiguration {
   void begin_move(PartitionId partition_id, const ServerSet& target);
   /// Moves rows of one to two hosts, because a single replica acknowledges writes alone.
   void add_second_replicas(const std::vector<PartitionId>& partition_ids);
-  void edit_row(PartitionId partition_id, const PartitionRow& row);
+  void edit_row(PartitionId partition_id, PartitionRow row);
   void count_incoming_moves(const ServerSet& replicas, const ServerSet& target);
 
   ChangeDraft& draft_;

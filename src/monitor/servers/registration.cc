@@ -68,7 +68,7 @@ const ServerEntry* find_other_machine(const ClusterState& state, const Request& 
                                       const ServerTracker& tracker) {
   const auto server_id = static_cast<ServerId>(request.server_id());
   const ServerEntry* entry = find_value(state.get_map().servers, server_id);
-  if (entry == nullptr || request.address().empty()) {
+  if (entry == nullptr || !entry->is_registered() || request.address().empty()) {
     return nullptr;
   }
   const auto select_id = [&](std::string_view machine_id) {
@@ -237,6 +237,9 @@ Result<proto::Registration> get_registration(ChangeDraft& draft, ServerTracker& 
           registration.set_may_hold_last_copy(tracker.may_hold_last_copy(request.server_id()));
         }
         registration.set_may_be_lost(may_registration_be_lost(draft, request.server_id()));
+        if (record.has_recovered_incarnation() || (registration.may_be_lost() && draft.is_enabled(Feature::kStoredRows))) {
+          registration.set_recovered_incarnation(record.recovered_incarnation());
+        }
         *registration.mutable_disks() = record.disks();
         *registration.mutable_disk_paths() = record.disk_paths();
         // A process asks without a known state before it opens any disk.
@@ -282,7 +285,8 @@ Result<proto::RegisterServerReply> register_server(ChangeDraft& draft, const Ser
     reply.set_was_stopped_cleanly(previous->was_stopped_cleanly());
     return reply;
   }
-  if (may_registration_be_lost(draft, server_id) ? request.incarnation() == 0
+  const bool may_be_lost = may_registration_be_lost(draft, server_id) || previous->has_recovered_incarnation();
+  if (may_be_lost ? request.incarnation() <= registered
                                                  : request.incarnation() != registered + 1) {
     return make_error(ErrorCode::kConflict,
                       "server_id={} cannot register incarnation={} after incarnation={}", server_id,
@@ -299,6 +303,10 @@ Result<proto::RegisterServerReply> register_server(ChangeDraft& draft, const Ser
                request.incarnation(), request.address(), request.disks_size());
   reply.set_was_stopped_cleanly(registered == 0 || previous->is_stopped_cleanly());
   proto::ServerRecord& record = draft.edit_record(server_id);
+  record.clear_recovered_incarnation();
+  if (may_be_lost && draft.is_enabled(Feature::kStoredRows)) {
+    record.set_needs_inventory(true);
+  }
   *record.mutable_disks() = request.disks();
   // Disks that kept serving have been heard of since the request was built.
   for (proto::DiskState& disk : *record.mutable_disks()) {

@@ -41,8 +41,6 @@ void store_report(ServerView& view, const proto::PartitionReport& report,
   replace_partitions(view.unverified_partitions, report.unverified(), partition_count);
   replace_partitions(view.partitions_with_dropped_writes, report.with_dropped_writes(),
                      partition_count);
-  replace_partitions(view.nonmember_copies, report.nonmember_copies(), partition_count);
-  view.has_unchecked_copies = report.has_unchecked_copies();
   const bool has_new_missing =
       replace_partitions(view.missing_partitions, report.missing(), partition_count);
   if (replace_partitions(view.draining_partitions, report.draining(), partition_count) ||
@@ -277,7 +275,7 @@ std::uint32_t ServerTracker::count_starting_servers() const {
     const ServerView& view = views_[server.first];
     return view.liveness == Liveness::kDown
                ? running_time_ < view.attempt_deadline
-               : view.report_epoch == 0 || view.has_unchecked_copies ||
+               : view.report_epoch == 0 || awaits_inventory(server.first) ||
                      spans_recovery(view.report_epoch, state_.get_map().epoch);
   });
 }

@@ -69,6 +69,9 @@ struct ServerAssessment {
   absl::btree_set<std::uint64_t> slow_disk_ids;
 };
 
+/// How far the leader has processed the ReplicaInventory of an incarnation.
+enum class InventoryState : std::uint8_t { kMissing, kReceived, kApplied };
+
 using PartitionIdSet = absl::flat_hash_set<PartitionId>;
 
 /// The leader's volatile knowledge of one server.
@@ -98,8 +101,7 @@ struct ServerView {
   PartitionIdSet salvageable_partitions;
   PartitionIdSet partitions_with_dropped_writes;
   PartitionIdSet unverified_partitions;
-  PartitionIdSet nonmember_copies;
-  bool has_unchecked_copies = false;
+  InventoryState inventory_state = InventoryState::kMissing;
   /// The report_sequence that last added a missing or draining partition.
   std::uint64_t vacating_report_sequence = 0;
   bool has_recovering_partition = false;
@@ -190,6 +192,14 @@ class ServerTracker {
   ServerAssessment& edit_assessment(ServerId server_id) { return views_[server_id].assessment; }
   void set_reachability(ServerId server_id, Reachability reachability) {
     edit_assessment(server_id).reachability = reachability;
+  }
+  void set_inventory_state(ServerId server_id, InventoryState state) {
+    views_[server_id].inventory_state = state;
+  }
+  /// Whether a recovery needs the server's inventory, and the leader has not applied it.
+  [[nodiscard]] bool awaits_inventory(ServerId server_id) const {
+    return get_view(server_id).inventory_state != InventoryState::kApplied &&
+           (state_.get_history().get_unconfirmed_count() > 0 || state_.get_servers().at(server_id).needs_inventory());
   }
   [[nodiscard]] bool is_up(ServerId server_id) const {
     return get_view(server_id).liveness == Liveness::kUp;

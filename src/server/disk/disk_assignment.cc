@@ -100,7 +100,7 @@ void DiskAssignment::list_partition(Disk& disk, PartitionId partition_id) {
   }
 }
 
-void DiskAssignment::assign_partitions(std::span<const PartitionId> member_partitions) {
+void DiskAssignment::assign_partitions(std::span<const PartitionId> member_partitions, bool is_list_complete) {
   if (has_absent_disk_) {
     save_records();
     return;
@@ -109,7 +109,7 @@ void DiskAssignment::assign_partitions(std::span<const PartitionId> member_parti
       std::ranges::any_of(disks_, has_unassigned_failure) && !is_mutated("r10_forget_disk_failure");
   resolve_outgoing_copies(member_partitions, are_lost);
   std::vector<DiskLoad> loads = compute_loads(member_partitions);
-  is_failure_assigned_ = true;
+  is_failure_assigned_ = is_list_complete;
   for (const PartitionId partition_id : member_partitions) {
     if (find_disk(partition_id) != nullptr) {
       continue;

@@ -48,8 +48,8 @@ class DiskAssignment {
 
   /// Places those of the server's sorted `member_partitions` that have no disk on the least loaded
   /// ones, as failed if a disk was released. The assignment is durable before any later write to
-  /// those partitions is.
-  void assign_partitions(std::span<const PartitionId> member_partitions);
+  /// those partitions is. Unless `is_list_complete`, a released disk may have held further ones.
+  void assign_partitions(std::span<const PartitionId> member_partitions, bool is_list_complete);
   /// Makes assign_partitions place the members that have no copy as failed.
   void mark_unassigned_failure();
   /// Returns the partitions that have lost or gained a copy since the last call.

@@ -236,6 +236,7 @@ Result<void> DiskSet::check_disk(const Disk& disk) {
   if (!has_registration_) {
     return {};
   }
+  adopt_later_registration(disk);
   const RollbackVerdict verdict =
       check_rollback(disk.get_record(), disk.build_state(), registration_);
   for (auto& [credential_id, reports] : client_positions_) {
@@ -439,9 +440,22 @@ void DiskSet::restore_lost_registration() {
   }
 }
 
+void DiskSet::adopt_later_registration(const Disk& disk) {
+  const proto::Registration& stored = disk.get_record().registration();
+  if (registration_.has_recovered_incarnation() &&
+      stored.incarnation() > registration_.recovered_incarnation()) {
+    registration_.set_recovered_incarnation(stored.incarnation());
+    registration_.set_incarnation(std::max(registration_.incarnation(), stored.incarnation()));
+    *registration_.mutable_disks() = stored.disks();
+  }
+}
+
 void DiskSet::set_registration(proto::Registration registration) {
   registration_ = std::move(registration);
-  if (registration_.may_be_lost() &&
+  for (const Disk* disk : select_open_disks(disks_)) {
+    adopt_later_registration(*disk);
+  }
+  if (registration_.may_be_lost() && registration_.incarnation() == 0 &&
       std::ranges::any_of(select_open_disks(disks_), [](const Disk* disk) {
         return disk->get_record().cluster_version() != proto::CLUSTER_VERSION_1;
       })) {
@@ -523,6 +537,7 @@ bool DiskSet::add_absent_disks(proto::RegisterServerRequest& request) const {
 
 void DiskSet::finish_registration(const proto::RegisterServerRequest& request) {
   is_registered_ = true;
+  registration_.clear_recovered_incarnation();
   registration_.set_incarnation(request.incarnation());
   *registration_.mutable_disks() = request.disks();
   *registration_.mutable_disk_paths() = request.disk_paths();

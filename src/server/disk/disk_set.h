@@ -90,6 +90,8 @@ class DiskSet {
  private:
   /// Continues from the registration on the disks, if every listed disk is open and belongs to it.
   void restore_lost_registration();
+  /// Continues from the disk's last registration, if a recovery has lost that.
+  void adopt_later_registration(const Disk& disk);
   Disk& find_or_add_disk(const std::string& path);
   [[nodiscard]] const proto::DiskState* find_registered(std::uint64_t disk_id) const;
   [[nodiscard]] const Disk* find_device(std::uint64_t disk_id) const;

@@ -35,6 +35,10 @@ tl::unexpected<Error> make_membership_error(std::uint32_t server_id, PartitionId
                     server_id, partition_id);
 }
 
+tl::unexpected<Error> make_unconfirmed_error(PartitionId partition_id) {
+  return make_error(ErrorCode::kRecovering, "the row of partition_id={} is not confirmed", partition_id);
+}
+
 }  // namespace
 
 Result<PartitionId> admit_client_request(const ReplicaContext& context,
@@ -62,6 +66,9 @@ Result<PartitionId> admit_client_request(const ReplicaContext& context,
       access != Access::kOther && header.generation == 0
           ? context.view.admit_snapshot_read(header.key.volume_id, header.layers)
           : context.view.admit_generation(header.key.volume_id, header.generation);
+  if (admitted && !context.partitions.may_serve_clients(partition_id)) {
+    return make_unconfirmed_error(partition_id);
+  }
   return admitted.map([&] { return partition_id; });
 }
 
@@ -94,6 +101,9 @@ Result<void> admit_peer_request(const ReplicaContext& context, const proto::Peer
         }
         if (!context.get_row(partition_id).has_member(sender_id)) {
           return make_membership_error(sender_id, partition_id);
+        }
+        if (context.get_row(partition_id).is_unconfirmed()) {
+          return make_unconfirmed_error(partition_id);
         }
         return {};
       });
