@@ -261,6 +261,11 @@ void Registrar::handle_reply(const proto::RegisterServerReply& reply) {
   }
   for (Disk* disk : open_disks_) {
     if (has_pending_incarnation(disk)) {
+      if (view_.is_enabled(Feature::kStoredRows)) {
+        proto::Registration& stored = *disk->get_record().mutable_registration();
+        stored.set_incarnation(request_.incarnation());
+        *stored.mutable_disks() = request_.disks();
+      }
       if (reply.was_stopped_cleanly()) {
         drop_stopped_incarnations(disk->get_record(), request_.incarnation() - 1);
       }

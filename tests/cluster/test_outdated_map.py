@@ -3,13 +3,13 @@
 import contextlib
 import fcntl
 import shutil
-import time
 
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, wait_until
 from verified_load import NEW_BLOCK, connect_nbd, write_range
 
 OPTIONS = {"disks": 1, "disk_size": "64M", "partitions": 1}
+TARGET_NAMES = ("server-5", "server-6")
 LATEST_BLOCK = b"l" * BLOCK_BYTES
 
 
@@ -81,14 +81,26 @@ def recover_from_witness(cluster, former_witness):
     cluster.run_kobalt("volume", "accept", "--all")
 
 
-def wait_for_failed_copies(cluster, expected_count):
-    wait_until(
-        lambda: (
-            cluster.run_kobalt("status", check=False).stdout.count("lost its copy")
-            == expected_count
-        ),
-        f"the partition is stalled with {expected_count} failed copies",
-    )
+def wait_until_awaited(cluster, *names):
+    for name in names:
+        cluster.wait_for_problem(f"{name.replace('-', ' ')} has not confirmed 1 partitions")
+    assert "is unconfirmed since a recovery" in cluster.run_kobalt("status", check=False).stdout
+
+
+def test_servers_that_missed_a_lost_move_return_no_older_data(cluster):
+    *replaced_names, remaining = cluster.locate_replicas(0)
+    former_witness = stop_witness_and_add_servers(cluster)
+    for name in replaced_names:
+        cluster.kill_processes(name)
+        cluster.run_kobalt("server", "drain", name.removeprefix("server-"))
+        cluster.wait_until_replaced(name)
+    write_range(connect_nbd(cluster.attach_volume("disk")), 0, LATEST_BLOCK)
+    cluster.run_kobalt("volume", "detach", "disk")
+    recover_from_witness(cluster, former_witness)
+    cluster.try_start_processes(*replaced_names, "--timeout=3s")
+    wait_until_awaited(cluster, remaining)
+    cluster.try_start_processes("server-5", "server-6", "--timeout=3s")
+    assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
 
 
 def test_copy_that_was_retained_after_a_lost_move_does_not_vote(cluster):
@@ -108,13 +120,13 @@ def test_copy_that_was_retained_after_a_lost_move_does_not_vote(cluster):
     recover_from_witness(cluster, former_witness)
 
     cluster.try_start_processes(retaining, outdated, "--timeout=3s")
-    wait_for_failed_copies(cluster, 1)
+    wait_until_awaited(cluster, current)
     cluster.try_start_processes(current, "--timeout=3s")
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
 
 
 def lose_move_to_new_servers(cluster):
-    """Leaves LATEST_BLOCK only in the unmerged copies of servers 5 and 6."""
+    """Leaves LATEST_BLOCK only on servers 5 and 6, which are down and not in the archive."""
     *drained_names, outdated = cluster.locate_replicas(0)
     former_witness = stop_witness_and_add_servers(cluster)
     drain_servers(cluster, drained_names)
@@ -123,75 +135,26 @@ def lose_move_to_new_servers(cluster):
     write_range(handle, 0, LATEST_BLOCK)
     recover_from_witness(cluster, former_witness)
 
-    # The copies that these servers have deleted do not vote.
-    cluster.try_start_processes(*drained_names, "--timeout=3s")
-    wait_for_failed_copies(cluster, 2)
-    cluster.try_start_processes(*cluster.get_names("server"), "--timeout=3s")
-    wait_for_unmerged_copies(cluster)
+    cluster.try_start_processes(*drained_names, outdated, "--timeout=3s")
+    wait_until_awaited(cluster, *TARGET_NAMES)
 
 
-def wait_for_unmerged_copies(cluster):
-    for server_id in (5, 6):
-        cluster.wait_for_problem(f"server {server_id} has 1 copies that .* has yet to merge")
-
-
-def test_accept_loss_merges_the_copies_of_a_lost_move(cluster):
+def test_lost_move_is_restored_when_its_targets_return(cluster):
     lose_move_to_new_servers(cluster)
-    report = cluster.query_json("cluster", "accept-loss", "--confirm-data-loss")
-    assert report["salvaged_partition_count"] == 1
+    cluster.try_start_processes(*TARGET_NAMES, "--timeout=3s")
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
     cluster.check_replicas_identical()
 
 
-def test_removal_waits_for_the_merge_of_a_lost_move(cluster):
+def test_removal_preserves_the_copies_of_a_lost_move(cluster):
     lose_move_to_new_servers(cluster)
+    cluster.try_start_processes(*TARGET_NAMES, "--timeout=3s")
     for server_id in (5, 6):
         cluster.run_kobalt("server", "remove", server_id)
-    # Exceeds the epoch interval, after which a server without partitions leaves the map.
-    time.sleep(3)
-    cluster.run_kobalt("cluster", "accept-loss", "--confirm-data-loss")
-    assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
     wait_until(
-        lambda: not any(cluster.list_processes()[name]["pid"] for name in ("server-5", "server-6")),
+        lambda: not any(cluster.list_processes()[name]["pid"] for name in TARGET_NAMES),
         "the removed servers have exited",
     )
-
-
-@contextlib.contextmanager
-def interrupt_targets(cluster, outage):
-    names = ("server-5", "server-6")
-    with contextlib.ExitStack() as stack:
-        if outage == "offline_disk":
-            cluster.kill_processes(*names)
-            paths = [cluster.get_disk_paths(name)[0] for name in names]
-            for path in paths:
-                fcntl.flock(stack.enter_context(path.open()), fcntl.LOCK_EX)
-            cluster.try_start_processes(*names, "--timeout=3s")
-            for path in paths:
-                cluster.wait_for_problem(f"disk {path} is offline")
-        else:
-            is_paused = outage == "pause"
-            (cluster.pause_processes if is_paused else cluster.stop_processes)(*names)
-            stack.callback(
-                cluster.resume_processes if is_paused else cluster.start_processes, *names
-            )
-            wait_until(lambda: cluster.get_status().get("up_server_count") == 4, "both are down")
-        yield
-    wait_until(lambda: cluster.get_status().get("up_server_count") == 6, "all servers are up")
-    wait_until(lambda: "is offline" not in str(cluster.get_status()), "all disks are online")
-
-
-@pytest.mark.parametrize("outage", ["stop", "pause", "offline_disk"])
-def test_accept_loss_retains_an_unreadable_lost_move(start_cluster, outage):
-    cluster = start_cluster(**(OPTIONS | {"disks": 2}), servers=4)
-    write_range(connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES)), 0, NEW_BLOCK)
-    cluster.run_kobalt("volume", "detach", "disk")
-    cluster.wait_until_healthy()
-    lose_move_to_new_servers(cluster)
-    with interrupt_targets(cluster, outage):
-        error = cluster.run_refused("cluster", "accept-loss", "--confirm-data-loss")
-        assert "--give-up 5,6" in error
-    cluster.run_kobalt("cluster", "accept-loss", "--confirm-data-loss")
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
 
 

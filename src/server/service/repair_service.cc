@@ -259,6 +259,11 @@ void RepairService::hash_blocks(const proto::HashBlocksRequest& request, Respond
 }
 
 proto::CopyState RepairService::get_copy_state(PartitionId partition_id) const {
+  // A move commits only once its sources have stored it.
+  if (context_.partitions.get_recovery(partition_id) == RecoveryState::kNone &&
+      !context_.partitions.is_move_stored(partition_id)) {
+    return proto::COPY_RECOVERING;
+  }
   switch (context_.partitions.get_recovery(partition_id)) {
     case RecoveryState::kNone:
       return context_.partitions.has_dropped_writes(partition_id) ? proto::COPY_RECOVERING
