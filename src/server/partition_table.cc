@@ -187,10 +187,12 @@ void PartitionTable::add_to_report(PartitionId partition_id, proto::PartitionRep
   const PartitionProgress& progress = progress_[partition_id];
   const Disk* disk = assignment_.find_disk(partition_id);
   const bool is_missing = disk == nullptr || !disk->is_serving();
-  const bool is_failed =
-      is_missing || is_held_[partition_id] || row_store_.is_forked(partition_id) || progress.get_recovery() == RecoveryState::kDiskFailed;
-  if (view_.get_map().rows[partition_id].target.contains(server_id_) &&
-      progress.is_synchronized(has_dropped_writes(partition_id)) && !is_missing) {
+  const bool is_failed = is_missing || is_held_[partition_id] ||
+                         row_store_.is_forked(partition_id) ||
+                         progress.get_recovery() == RecoveryState::kDiskFailed;
+  if (view_.get_map().rows[partition_id].target.contains(server_id_) && !is_frozen(partition_id) &&
+      is_move_stored(partition_id) && progress.is_synchronized(has_dropped_writes(partition_id)) &&
+      !is_missing) {
     report.add_synchronized(partition_id);
   }
   if (is_failed || !progress.is_complete()) {
