@@ -9,7 +9,7 @@ check_mutation() {
   mkdir -p "$directory"
   cp spec/row_recovery.pml "$directory"
   cd "$directory"
-  spin -a -D"$mutation" -DMAX_ROWS=5 row_recovery.pml
+  spin -a -D"$mutation" row_recovery.pml
   gcc -O2 -w -DSAFETY -DNOREDUCE -o pan pan.c
   ./pan -m100000 -w24 >pan.log
   if ! grep -q "$expected_output" pan.log || grep -q 'depth too small\|out of memory' pan.log; then
