@@ -8,7 +8,7 @@
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/catalog/trash.h"
-#include "monitor/servers/orphaned_copies.h"
+#include "monitor/servers/abandoned_copies.h"
 #include "monitor/servers/reconfiguration.h"
 #include "monitor/servers/registration.h"
 #include "monitor/status/scrub_status.h"
@@ -110,7 +110,7 @@ void Leader::run_policies(ChangeDraft& draft) {
   status_.update_reachability();
   // Plans in the background while the epoch is not due yet.
   plans_.get_assignment();
-  if (!record_orphaned_copies(draft, tracker_) && pipeline_.is_epoch_due()) {
+  if (pipeline_.is_epoch_due()) {
     edit_map(draft);
   }
   // A commit relies on what its servers have stored, so a disk that loses that must fail its check.
@@ -137,6 +137,7 @@ void Leader::save_all_positions(ChangeDraft& draft) {
 }
 
 void Leader::edit_map(ChangeDraft& draft) {
+  abandon_unsalvaged_copies(draft);
   if (row_confirmation_.apply_inventories(draft)) {
     has_uncommitted_drop_ = true;
     return;

@@ -117,6 +117,11 @@ void RecoveryService::override_quorum(const proto::RecoverClusterRequest& reques
         {ErrorCode::kUnavailable, "the leader is waiting for the servers' reports"});
   } else if (quorum_.is_reachable()) {
     responder.send_reply(proto::RecoverClusterReply());
+  } else if (!pipeline_.is_established() && !state_.is_enabled(Feature::kStoredRows)) {
+    responder.send_error(
+        {ErrorCode::kFailedPrecondition,
+         "the state in etcd may be outdated, and the upgrade is not finalized; start more servers, "
+         "or go back to the previous release and accept the loss with it"});
   } else if (!request.has_outage_token() || request.outage_token() != outage_token) {
     proto::RecoverClusterReply reply = make_refusal(quorum_.get_outage());
     reply.set_outage_token(outage_token);

@@ -177,6 +177,9 @@ RecoveryPlan plan_quorum_override(const ClusterState& state, bool is_current,
   RecoveryPlan plan;
   plan.evidence = is_current ? RecoveryEvidence::kQuorum : RecoveryEvidence::kNone;
   plan.snapshot = skip_counters(state, state.get_map(), {}, plan.evidence, random);
+  if (plan.evidence == RecoveryEvidence::kNone) {
+    mark_rows_unconfirmed(state, plan.snapshot);
+  }
   return plan;
 }
 
@@ -206,16 +209,6 @@ proto::RecoverClusterReply StateRecovery::check_request(const proto::RecoverClus
     reply.set_refusal_reason("no server has sent its copy of the state; start the servers");
     return reply;
   }
-  for (const auto& [server_id, entry] : archive_->get_map().servers) {
-    if (const std::optional<PartitionId> partition_id = find_moved_partition(server_id)) {
-      reply.set_refusal_reason(fmt::format(
-          "partition {} has left server {} since the best copy (epoch={}), whose map therefore "
-          "does "
-          "not locate the data; start the other servers, of which up to five hold a current copy",
-          *partition_id, server_id, archive_->get_map().epoch));
-      return reply;
-    }
-  }
   const RecoveryEvidence evidence = assess_evidence();
   reply.set_may_be_outdated(evidence == RecoveryEvidence::kNone);
   const bool is_confirmed = request.has_outage_token() && request.outage_token() == outage_token &&
@@ -231,27 +224,6 @@ proto::RecoverClusterReply StateRecovery::check_request(const proto::RecoverClus
   reply.set_was_recovered(reply.refusal_reason().empty());
   reply.set_volume_count(archive_->get_volume_ids().size());
   return reply;
-}
-
-std::optional<PartitionId> StateRecovery::find_moved_partition(ServerId server_id) const {
-  const Offer* offer = find_known_offer(server_id);
-  const ClusterMap& map = archive_->get_map();
-  if (offer == nullptr || offer->request.known_state().epoch() <= map.epoch) {
-    return std::nullopt;
-  }
-  // A missing or rolled-back disk also explains a missing partition.
-  if (const proto::ServerRecord& record = archive_->get_servers().at(server_id);
-      std::ssize(select_intact_disks(record, offer->request.report())) < record.disks_size()) {
-    return std::nullopt;
-  }
-  for (PartitionId partition_id = 0; partition_id < map.rows.size(); ++partition_id) {
-    const PartitionRow& row = map.rows[partition_id];
-    if (row.replicas.contains(server_id) && (!row.is_moving() || row.target.contains(server_id)) &&
-        !absl::c_binary_search(offer->request.partition_ids(), partition_id)) {
-      return partition_id;
-    }
-  }
-  return std::nullopt;
 }
 
 absl::btree_set<ServerId> StateRecovery::list_voters() const {
@@ -370,6 +342,9 @@ RecoveryPlan StateRecovery::plan_recovery(const ClusterState& stale_state, std::
   }
   plan.snapshot = skip_counters(*archive_, std::move(map), latest, plan.evidence, random);
   adopt_disks(plan.snapshot);
+  if (plan.evidence == RecoveryEvidence::kNone) {
+    mark_rows_unconfirmed(*archive_, plan.snapshot);
+  }
   return plan;
 }
 

@@ -66,8 +66,6 @@ class StateRecovery {
   [[nodiscard]] std::string describe_uncertainty() const;
   [[nodiscard]] RecoveryEvidence assess_evidence() const;
   [[nodiscard]] bool has_intact_offer(ServerId server_id) const;
-  /// Returns a partition that the server has left by a move that the archive lacks.
-  [[nodiscard]] std::optional<PartitionId> find_moved_partition(ServerId server_id) const;
   [[nodiscard]] absl::btree_set<ServerId> list_voters() const;
   /// Returns the server's offer, or null if there is none or it has none of the archive's disks.
   [[nodiscard]] const Offer* find_known_offer(ServerId server_id) const;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "base/map_lookup.h"
 #include "monitor/status/findings.h"
 
 namespace kobalt {
@@ -94,10 +95,23 @@ void RowConfirmation::apply_plan(ChangeDraft& draft, const RowRecoveryPlan& plan
         draft.erase_retained_copy({server_id, partition_id});
       }
     }
+    if (const proto::SalvageRecord* salvage = find_value(state_.get_salvages(), partition_id);
+        salvage != nullptr && row.state != RowState::kSalvaging && !row.was_salvaging) {
+      // The accepted loss has ended in a change that the recovery has lost.
+      proto::SalvageRecord ended = *salvage;
+      ended.set_begin_epoch(0);
+      draft.put_salvage(std::move(ended));
+    }
     draft.put_row(partition_id, row);
   }
   for (const ReplicaKey copy : plan.retained_copies) {
-    if (!recorded_copies.contains(copy)) {
+    if (recorded_copies.contains(copy)) {
+      continue;
+    }
+    // An accepted loss that has begun merges no further copy.
+    if (state_.get_map().rows[copy.partition_id].state == RowState::kSalvaging) {
+      draft.abandon_copy(copy);
+    } else {
       draft.put_retained_copy(copy);
     }
   }

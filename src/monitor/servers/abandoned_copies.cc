@@ -47,6 +47,23 @@ Result<proto::Empty> delete_abandoned_copies(ChangeDraft& draft,
   });
 }
 
+void abandon_unsalvaged_copies(ChangeDraft& draft) {
+  const ClusterState& state = draft.get_state();
+  if (!state.is_enabled(Feature::kFinalLossAcceptance)) {
+    return;
+  }
+  for (const auto& [server_id, record] : state.get_servers()) {
+    for (const PartitionId partition_id : record.unsalvaged_partition_ids()) {
+      if (state.get_retained_copies().contains({server_id, partition_id})) {
+        draft.abandon_copy({server_id, partition_id});
+      }
+    }
+    if (!record.unsalvaged_partition_ids().empty()) {
+      draft.edit_record(server_id).clear_unsalvaged_partition_ids();
+    }
+  }
+}
+
 std::vector<proto::Finding> list_loss_findings(const ClusterState& state,
                                                const ServerTracker& tracker) {
   std::vector<proto::Finding> findings;

@@ -18,6 +18,9 @@ Result<proto::AbandonedCopiesReply> list_abandoned_copies(
 Result<proto::Empty> delete_abandoned_copies(ChangeDraft& draft,
                                              const proto::AbandonedCopiesRequest& request);
 
+/// Abandons the copies that release 0.2.0 kept for a later merge, once the upgrade is finalized.
+void abandon_unsalvaged_copies(ChangeDraft& draft);
+
 /// Reports abandoned copies on servers that are up, unfinished salvages, and rows of one member.
 std::vector<proto::Finding> list_loss_findings(const ClusterState& state,
                                                const ServerTracker& tracker);

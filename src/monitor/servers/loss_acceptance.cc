@@ -11,7 +11,6 @@
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/catalog/salvage_fence.h"
-#include "monitor/servers/orphaned_copies.h"
 #include "protocol/messages/given_up_servers.h"
 
 namespace kobalt {
@@ -58,13 +57,12 @@ bool LossAcceptance::can_run_round(PartitionId partition_id) const {
 Result<std::vector<PartitionId>> LossAcceptance::select_partitions(
     const proto::AcceptLossRequest& request) const {
   const std::size_t partition_count = state_.get_map().rows.size();
-  const absl::btree_set<PartitionId> orphaned_ids = list_orphaned_partitions(state_);
   for (const PartitionId partition_id : request.partition_ids()) {
     if (partition_id >= partition_count) {
       return make_error(ErrorCode::kInvalidArgument, "partition {} is not below partition_count={}",
                         partition_id, partition_count);
     }
-    if (!has_lost_majority(partition_id) && !orphaned_ids.contains(partition_id)) {
+    if (!has_lost_majority(partition_id)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "partition {} has not lost a majority of its replicas; see `kobalt status`",
                         partition_id);
@@ -72,7 +70,7 @@ Result<std::vector<PartitionId>> LossAcceptance::select_partitions(
   }
   std::vector<PartitionId> selected(request.partition_ids().begin(), request.partition_ids().end());
   for (PartitionId id = 0; request.partition_ids().empty() && id < partition_count; ++id) {
-    if (has_lost_majority(id) || orphaned_ids.contains(id)) {
+    if (has_lost_majority(id)) {
       selected.push_back(id);
     }
   }
@@ -138,9 +136,7 @@ ServerSet LossAcceptance::select_writable(const ServerSet& servers,
 
 Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
     ChangeDraft& draft, std::uint64_t outage_token, const proto::AcceptLossRequest& request) {
-  const std::uint32_t starting_count =
-      std::max(tracker_.count_starting_servers(),
-               list_unrecorded_copies(state_, tracker_).empty() ? 0U : 1U);
+  const std::uint32_t starting_count = tracker_.count_starting_servers();
   if (!request.is_dry_run() &&
       (request.outage_token() != outage_token || starting_count > 0 || draft.has_row_edits())) {
     return make_error(ErrorCode::kConflict,
@@ -205,11 +201,6 @@ void LossAcceptance::begin_salvage(ChangeDraft& draft, PartitionId partition_id,
                                                plan.superseded_ids.end());
   salvage.set_needs_fence(!plan.unreadable_ids.empty() ||
                           (previous != nullptr && previous->needs_fence()));
-  for (const auto* server_ids : {&plan.readable_ids, &plan.unreadable_ids}) {
-    for (const ServerId server_id : *server_ids) {
-      unmark_orphaned_copy(draft, {server_id, partition_id});
-    }
-  }
   // The substitute of an emptied partition may be a member that replaces its unreadable disk.
   const ServerId substitute_id = plan.readable_ids.empty() ? *select_substitute(partition_id) : 0;
   for (const ServerId server_id : plan.unreadable_ids) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/mutation.h"
-#include "monitor/servers/orphaned_copies.h"
 
 namespace kobalt {
 namespace {
@@ -367,7 +366,7 @@ std::vector<ReplicaKey> Reconfiguration::select_deletable_copies() const {
              });
     };
     if (tracker_.is_up(copy.server_id) && !state_.is_abandoned(copy) &&
-        !is_orphaned(state_, copy) && map_.rows[copy.partition_id].is_serving() &&
+        state_.get_servers().at(copy.server_id).unsalvaged_partition_ids().empty() && map_.rows[copy.partition_id].is_serving() &&
         (tracker_.is_fully_replicated(copy.partition_id) || may_delete_early())) {
       copies.push_back(copy);
     }

@@ -3,7 +3,6 @@
 #include <absl/algorithm/container.h>
 
 #include "base/mutation.h"
-#include "monitor/servers/orphaned_copies.h"
 
 namespace kobalt {
 namespace {
@@ -77,7 +76,6 @@ SalvagePlan plan_salvage(const ClusterState& state, const ServerTracker& tracker
   for (const ServerId server_id : retaining_ids) {
     if (absl::c_any_of(find_superseding_servers(state, tracker, {server_id, partition_id}),
                        is_open_member) &&
-        !is_orphaned(state, {server_id, partition_id}) &&
         !is_mutated("salvage_merges_superseded_copy")) {
       plan.superseded_ids.push_back(server_id);
     } else if (is_salvageable(server_id) ||
@@ -100,7 +98,7 @@ void record_superseding_servers(ChangeDraft& draft, const ServerTracker& tracker
     return;
   }
   for (const auto& [copy, leave_epoch] : state.get_retained_copies()) {
-    if (state.is_abandoned(copy) || is_orphaned(state, copy) ||
+    if (state.is_abandoned(copy) ||
         (tracker.is_up(copy.server_id) && tracker.is_fully_replicated(copy.partition_id))) {
       continue;
     }

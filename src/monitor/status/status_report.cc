@@ -79,7 +79,8 @@ std::vector<std::string> list_server_problems(const StatusInputs& inputs) {
     if (const int count = inputs.state.get_servers().at(server_id).unsalvaged_partition_ids_size();
         count > 0) {
       problems.push_back(
-          fmt::format("server {} has {} copies that `kobalt cluster accept-loss` has yet to merge",
+          fmt::format("server {} has {} copies that release 0.2.0 has not merged; "
+"finalizing the upgrade abandons them",
                       server_id, count));
     }
     if (view.liveness == Liveness::kDown) {

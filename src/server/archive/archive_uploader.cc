@@ -6,31 +6,11 @@
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/server_methods.h"
 #include "server/archive/archive_layout.h"
-#include "server/disk/partition_bitmap.h"
 
 namespace kobalt {
 namespace {
 
 constexpr Duration kOfferTimeout = std::chrono::seconds(2);
-
-void add_partition_ids(proto::OfferArchiveRequest& offer, const ClusterMap& map,
-                       const DiskList& open_disks) {
-  std::size_t partition_count = map.rows.size();
-  for (const Disk* disk : map.rows.empty() ? open_disks : DiskList()) {
-    partition_count = std::max({partition_count, 8 * disk->get_record().partitions().size(),
-                                8 * disk->get_record().outgoing_partitions().size()});
-  }
-  for (PartitionId partition_id = 0; partition_id < partition_count; ++partition_id) {
-    const auto has_copy = [&](const Disk* disk) {
-      return contains_partition(disk->get_record().partitions(), partition_id) ||
-             contains_partition(disk->get_record().outgoing_partitions(), partition_id);
-    };
-    if (map.rows.empty() ? std::ranges::any_of(open_disks, has_copy)
-                         : map.rows[partition_id].has_member(offer.server_id())) {
-      offer.add_partition_ids(partition_id);
-    }
-  }
-}
 
 }  // namespace
 
@@ -55,7 +35,6 @@ proto::OfferArchiveRequest ArchiveUploader::build_offer(const DiskList& open_dis
   for (const Disk* disk : open_disks) {
     offer.mutable_deletions()->MergeFrom(disk->get_record().deletions());
   }
-  add_partition_ids(offer, view_.get_map(), open_disks);
   return offer;
 }
 
