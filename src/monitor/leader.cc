@@ -142,7 +142,8 @@ void Leader::edit_map(ChangeDraft& draft) {
     has_uncommitted_drop_ = true;
     return;
   }
-  membership_.update_members(draft, loss_acceptance_.is_salvaging() || state_.get_history().get_unconfirmed_count() > 0);
+  membership_.update_members(
+      draft, loss_acceptance_.is_salvaging() || state_.get_history().get_unconfirmed_count() > 0);
   disk_policy_.update_disks(draft);
   if (loss_acceptance_.advance_salvage(draft,
                                        salvage_fence_.fence_holders(draft, loop_.get_time()))) {

@@ -16,6 +16,7 @@
 #include "monitor/gateways/command_relay.h"
 #include "monitor/gateways/gateway_authorizer.h"
 #include "monitor/map_sender.h"
+#include "monitor/recovery/row_confirmation.h"
 #include "monitor/servers/disk_policy.h"
 #include "monitor/servers/loss_acceptance.h"
 #include "monitor/servers/membership_policy.h"
@@ -26,7 +27,6 @@
 #include "monitor/status/activity_table.h"
 #include "monitor/status/expiry_checks.h"
 #include "monitor/status/status_service.h"
-#include "monitor/recovery/row_confirmation.h"
 
 namespace kobalt {
 

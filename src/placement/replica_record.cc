@@ -55,8 +55,9 @@ Result<ReplicaRecords> decode_replica_records(std::string_view bytes, Epoch epoc
   RowCoder::read_sections(reader, records.size(), [&](std::size_t index) -> PartitionRow& {
     return records[index].second.row;
   });
-  if (!reader.is_complete() ||
-      !std::ranges::all_of(records, [](const auto& entry) { return is_valid_row(entry.second.row); })) {
+  if (!reader.is_complete() || !std::ranges::all_of(records, [](const auto& entry) {
+        return is_valid_row(entry.second.row);
+      })) {
     return make_error(ErrorCode::kCorrupted, "the stored rows of epoch={} are malformed", epoch);
   }
   return ReplicaRecords(records.begin(), records.end());

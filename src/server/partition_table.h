@@ -53,12 +53,14 @@ class PartitionTable {
   }
   /// Whether the server is a member and its store accepts changes of the partition at present.
   [[nodiscard]] bool has_copy(PartitionId partition_id) const {
-    return is_member(partition_id) && assignment_.is_writable(partition_id) && !is_frozen(partition_id);
+    return is_member(partition_id) && assignment_.is_writable(partition_id) &&
+           !is_frozen(partition_id);
   }
   /// Whether the copy must be neither read nor changed, because a recovery has left its row
   /// unconfirmed, or because it is forked.
   [[nodiscard]] bool is_frozen(PartitionId partition_id) const {
-    return view_.get_map().rows[partition_id].is_unconfirmed() || row_store_.is_forked(partition_id);
+    return view_.get_map().rows[partition_id].is_unconfirmed() ||
+           row_store_.is_forked(partition_id);
   }
   /// Whether the row's move, if it has one, is durable on the copy's disk.
   [[nodiscard]] bool is_move_stored(PartitionId partition_id) const {
@@ -67,7 +69,8 @@ class PartitionTable {
   /// A replica serves no client before the row's accepted loss is durable on the copy's disk.
   [[nodiscard]] bool may_serve_clients(PartitionId partition_id) const {
     const PartitionRow& row = view_.get_map().rows[partition_id];
-    return !is_frozen(partition_id) && (row.forced_epoch == 0 || !row.replicas.contains(server_id_) ||
+    return !is_frozen(partition_id) &&
+           (row.forced_epoch == 0 || !row.replicas.contains(server_id_) ||
             row_store_.is_stored(partition_id, row.forced_epoch));
   }
   [[nodiscard]] bool is_held(PartitionId partition_id) const { return is_held_[partition_id]; }
@@ -129,8 +132,9 @@ class PartitionTable {
 
  private:
   [[nodiscard]] bool may_vote(PartitionId partition_id) const {
-    return assignment_.is_writable(partition_id) && !is_held_[partition_id] && !row_store_.is_forked(partition_id) &&
- (view_.get_map().rows[partition_id].is_serving() || is_mutated("salvage_serves_early"));
+    return assignment_.is_writable(partition_id) && !is_held_[partition_id] &&
+           !row_store_.is_forked(partition_id) &&
+           (view_.get_map().rows[partition_id].is_serving() || is_mutated("salvage_serves_early"));
   }
   void reset_progress(PartitionId partition_id, RecoveryState recovery);
   void add_to_report(PartitionId partition_id, proto::PartitionReport& report) const;

@@ -80,8 +80,8 @@ void RowStore::merge_rows(const proto::StoredRows& rows) {
   for (const auto& [partition_id, record] : *records) {
     ReplicaRecord& known = records_[partition_id];
     // While this disk was absent, the server could not tell that its copy is forked.
-    if (record.epoch > known.epoch || (record.row.forced_epoch > known.row.forced_epoch &&
-                                       !known.is_divergent)) {
+    if (record.epoch > known.epoch ||
+        (record.row.forced_epoch > known.row.forced_epoch && !known.is_divergent)) {
       known = record;
     }
   }
@@ -145,17 +145,18 @@ void RowStore::save_disk(Disk& disk) {
     return;
   }
   progress.is_saving = true;
-  disk.save_record(lifetime_.guard([this, &disk, &progress, epoch = disk.get_record().rows().epoch()](
-                                       const Result<void>& result) {
-    progress.is_saving = false;
-    if (!result || !disk.is_serving()) {
-      progress.is_modified = true;
-      return;
-    }
-    progress.saved_epoch = epoch;
-    save_disk(disk);
-    save_handler_();
-  }));
+  disk.save_record(
+      lifetime_.guard([this, &disk, &progress,
+                       epoch = disk.get_record().rows().epoch()](const Result<void>& result) {
+        progress.is_saving = false;
+        if (!result || !disk.is_serving()) {
+          progress.is_modified = true;
+          return;
+        }
+        progress.saved_epoch = epoch;
+        save_disk(disk);
+        save_handler_();
+      }));
 }
 
 bool RowStore::is_stored(PartitionId partition_id, Epoch epoch) const {

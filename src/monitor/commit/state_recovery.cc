@@ -12,12 +12,12 @@
 #include "monitor/catalog/volume_deletion.h"
 #include "monitor/commit/archive_proof.h"
 #include "monitor/commit/commit_sets.h"
+#include "monitor/recovery/unconfirmed_rows.h"
 #include "monitor/state/commit_history.h"
 #include "monitor/state/log_replayer.h"
 #include "placement/map_codec.h"
 #include "protocol/messages/commit_methods.h"
 #include "protocol/messages/layer_codec.h"
-#include "monitor/recovery/unconfirmed_rows.h"
 
 namespace kobalt {
 namespace {

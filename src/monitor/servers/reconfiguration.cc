@@ -294,7 +294,8 @@ void Reconfiguration::begin_move(PartitionId partition_id, const ServerSet& targ
   const ServerSet& replicas = map_.rows[partition_id].replicas;
   const auto is_usable = [&](ServerId server_id) {
     return !is_lost(server_id, partition_id) &&
-           (replicas.contains(server_id) || (tracker_.is_up(server_id) && !state_.get_servers().at(server_id).needs_inventory()));
+           (replicas.contains(server_id) ||
+            (tracker_.is_up(server_id) && !state_.get_servers().at(server_id).needs_inventory()));
   };
   const std::size_t min_target_size = std::min<std::size_t>(kReplicaCount, replicas.size() + 1);
   if (target.size() < min_target_size || !std::ranges::all_of(target, is_usable) ||
@@ -366,7 +367,8 @@ std::vector<ReplicaKey> Reconfiguration::select_deletable_copies() const {
              });
     };
     if (tracker_.is_up(copy.server_id) && !state_.is_abandoned(copy) &&
-        state_.get_servers().at(copy.server_id).unsalvaged_partition_ids().empty() && map_.rows[copy.partition_id].is_serving() &&
+        state_.get_servers().at(copy.server_id).unsalvaged_partition_ids().empty() &&
+        map_.rows[copy.partition_id].is_serving() &&
         (tracker_.is_fully_replicated(copy.partition_id) || may_delete_early())) {
       copies.push_back(copy);
     }

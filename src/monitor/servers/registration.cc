@@ -237,7 +237,8 @@ Result<proto::Registration> get_registration(ChangeDraft& draft, ServerTracker& 
           registration.set_may_hold_last_copy(tracker.may_hold_last_copy(request.server_id()));
         }
         registration.set_may_be_lost(may_registration_be_lost(draft, request.server_id()));
-        if (record.has_recovered_incarnation() || (registration.may_be_lost() && draft.is_enabled(Feature::kStoredRows))) {
+        if (record.has_recovered_incarnation() ||
+            (registration.may_be_lost() && draft.is_enabled(Feature::kStoredRows))) {
           registration.set_recovered_incarnation(record.recovered_incarnation());
         }
         *registration.mutable_disks() = record.disks();
@@ -285,9 +286,9 @@ Result<proto::RegisterServerReply> register_server(ChangeDraft& draft, const Ser
     reply.set_was_stopped_cleanly(previous->was_stopped_cleanly());
     return reply;
   }
-  const bool may_be_lost = may_registration_be_lost(draft, server_id) || previous->has_recovered_incarnation();
-  if (may_be_lost ? request.incarnation() <= registered
-                                                 : request.incarnation() != registered + 1) {
+  const bool may_be_lost =
+      may_registration_be_lost(draft, server_id) || previous->has_recovered_incarnation();
+  if (may_be_lost ? request.incarnation() <= registered : request.incarnation() != registered + 1) {
     return make_error(ErrorCode::kConflict,
                       "server_id={} cannot register incarnation={} after incarnation={}", server_id,
                       request.incarnation(), registered);

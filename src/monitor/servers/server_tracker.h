@@ -199,7 +199,8 @@ class ServerTracker {
   /// Whether a recovery needs the server's inventory, and the leader has not applied it.
   [[nodiscard]] bool awaits_inventory(ServerId server_id) const {
     return get_view(server_id).inventory_state != InventoryState::kApplied &&
-           (state_.get_history().get_unconfirmed_count() > 0 || state_.get_servers().at(server_id).needs_inventory());
+           (state_.get_history().get_unconfirmed_count() > 0 ||
+            state_.get_servers().at(server_id).needs_inventory());
   }
   [[nodiscard]] bool is_up(ServerId server_id) const {
     return get_view(server_id).liveness == Liveness::kUp;

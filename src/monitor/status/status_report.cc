@@ -80,7 +80,7 @@ std::vector<std::string> list_server_problems(const StatusInputs& inputs) {
         count > 0) {
       problems.push_back(
           fmt::format("server {} has {} copies that release 0.2.0 has not merged; "
-"finalizing the upgrade abandons them",
+                      "finalizing the upgrade abandons them",
                       server_id, count));
     }
     if (view.liveness == Liveness::kDown) {

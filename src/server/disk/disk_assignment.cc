@@ -100,7 +100,8 @@ void DiskAssignment::list_partition(Disk& disk, PartitionId partition_id) {
   }
 }
 
-void DiskAssignment::assign_partitions(std::span<const PartitionId> member_partitions, bool is_list_complete) {
+void DiskAssignment::assign_partitions(std::span<const PartitionId> member_partitions,
+                                       bool is_list_complete) {
   if (has_absent_disk_) {
     save_records();
     return;

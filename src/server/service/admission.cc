@@ -36,7 +36,8 @@ tl::unexpected<Error> make_membership_error(std::uint32_t server_id, PartitionId
 }
 
 tl::unexpected<Error> make_unconfirmed_error(PartitionId partition_id) {
-  return make_error(ErrorCode::kRecovering, "the row of partition_id={} is not confirmed", partition_id);
+  return make_error(ErrorCode::kRecovering, "the row of partition_id={} is not confirmed",
+                    partition_id);
 }
 
 }  // namespace
