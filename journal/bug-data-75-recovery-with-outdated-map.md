@@ -1,11 +1,11 @@
-# DATA-75: a confirmed recovery restored a map from before moves (fixed in part)
+# DATA-75: a confirmed recovery restored a map from before moves
 
 - **Found by:** An independent test of the recovery's guards, run by a model.
 - **Symptom:** etcd was lost while all five witnesses were down. After `cluster recover --confirm-data-loss`, acknowledged blocks read as
   zeros with health `ok`, although every server returned with intact disks.
 - **Cause:** The best archive was a former witness's, from before a drain or an expansion. Its rows named servers that had deleted their
   copies. Those created empty ones, which voted.
-- **Fix:** A server's offer lists its partitions. The leader refuses an archive, even with a confirmation, if a server with intact disks
+- **First fix:** A server's offer lists its partitions. The leader refuses an archive, even with a confirmation, if a server with intact disks
   and a later epoch has left one of its rows. For the servers that report too late, and for `accept-loss` on a restored etcd: a server whose
   epoch jumps by a recovery's gap, and that is then a replica without a copy, creates the copy as failed.
 - **Second fix:** If none of the servers that a partition has left reports in time, the old map is still restored. A server that had left
@@ -18,7 +18,7 @@
   - A server that a recovered cluster does not know continues from the registration on its disks.
 - **Cost:** If a server reports such a move in time, no recovery is possible without a later archive. If only the beginning of a move was
   lost, status still asks for `accept-loss`, because the leader cannot tell that it never committed. Each disk's record has one more bitmap.
-- **Open:** All of these need `--confirm-data-loss` while every witness is missing. The first, and the failed check of the second, were observed; the
+- **Left open by both:** All of these need `--confirm-data-loss` while every witness is missing. The first, and the failed check of the second, were observed; the
   rest follows from the code.
   - A server that has been down since before it left a row votes with older data, until a target has reported and `accept-loss` has run. No
     fix is possible while the targets are down, because no running process knows of the move. A seal in that time makes the older data final.
@@ -27,6 +27,8 @@
     have to relax the rollback check, which protects every restart, and was not attempted.
   - The mark is missed if the disk with the outdated copy is absent from the recovery until the server's next restart.
   - The second fix needs a finalized upgrade.
-- **Tests:** `test_outdated_map.py`, and the expected failure `test_servers_that_missed_a_lost_move_return_no_older_data`.
-  In one run each of a lost expansion and a lost drain, with 10 servers and 64 partitions, 19 and 22
-  partitions stalled, and all 64 written blocks were current after `accept-loss`.
+- **Wrong guess:** "No running process knows of the move." The second of two drained replicas was a source of the first move. It knew, but
+  had not stored it.
+- **Final fix:** [Stored rows](stored-rows.md) replace both fixes. A partition serves once a majority of its latest row has reported, and a
+  lost move needs no `accept-loss`.
+- **Tests:** `test_outdated_map.py`, `row_recovery_scenarios.cc` and `spec/row_recovery.pml`.

@@ -16,3 +16,7 @@ DATA-75. docs/row-recovery.md has the rules that replace the guesses. No option 
   disks and no rows. `first_epoch` records since when its rows are complete.
 - **Unknown servers.** A recovered row may name servers that the archive lacks. They enter the map
   without an address, so that status can name them.
+- **Before finalization** no rows are stored, so a possibly outdated state is refused. Keeping the guesses for that
+  interval would have kept DATA-75.
+- **Copies that 0.2.0 kept for a later merge** are abandoned at finalization. Without their mark they would be deleted
+  as ordinary retained copies, and a late merge is the cause of DATA-86.

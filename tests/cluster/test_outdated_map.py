@@ -58,7 +58,7 @@ def test_archive_that_predates_a_move_is_refused(cluster, restarts_server):
     drain_servers(cluster, [former_witness])
     restart_with_wiped_etcd(cluster, former_witness, restarts_server)
     arguments = ("cluster", "recover", "--timeout=4s", "--confirm-data-loss")
-    wait_until(lambda: "has left server" in cluster.run_refused(*arguments), "the refusal")
+    wait_until(lambda: "--from-outdated-archive" in cluster.run_refused(*arguments), "the refusal")
 
     cluster.try_start_processes(*cluster.get_names("server"), "--timeout=3s")
     cluster.run_kobalt("cluster", "recover")
@@ -158,14 +158,54 @@ def test_removal_preserves_the_copies_of_a_lost_move(cluster):
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
 
 
+@contextlib.contextmanager
+def interrupt_targets(cluster, outage):
+    names = TARGET_NAMES
+    with contextlib.ExitStack() as stack:
+        if outage == "offline_disk":
+            cluster.kill_processes(*names)
+            paths = [cluster.get_disk_paths(name)[0] for name in names]
+            for path in paths:
+                fcntl.flock(stack.enter_context(path.open()), fcntl.LOCK_EX)
+            cluster.try_start_processes(*names, "--timeout=3s")
+            for path in paths:
+                cluster.wait_for_problem(f"disk {path} is offline")
+        else:
+            is_paused = outage == "pause"
+            (cluster.pause_processes if is_paused else cluster.stop_processes)(*names)
+            stack.callback(
+                cluster.resume_processes if is_paused else cluster.start_processes, *names
+            )
+            wait_until(lambda: cluster.get_status().get("up_server_count") == 4, "both are down")
+        yield
+    wait_until(lambda: cluster.get_status().get("up_server_count") == 6, "all servers are up")
+    wait_until(lambda: "is offline" not in str(cluster.get_status()), "all disks are online")
+
+
+@pytest.mark.parametrize("outage", ["stop", "pause", "offline_disk"])
+def test_accept_loss_retains_an_unreadable_lost_move(start_cluster, outage):
+    cluster = start_cluster(**(OPTIONS | {"disks": 2}), servers=4)
+    write_range(connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES)), 0, NEW_BLOCK)
+    cluster.run_kobalt("volume", "detach", "disk")
+    cluster.wait_until_healthy()
+    lose_move_to_new_servers(cluster)
+    cluster.try_start_processes(*TARGET_NAMES, "--timeout=3s")
+    wait_until(lambda: cluster.get_status().get("up_server_count") == 6, "all servers are up")
+    with interrupt_targets(cluster, outage):
+        error = cluster.run_refused("cluster", "accept-loss", "--confirm-data-loss")
+        assert "--give-up 5,6" in error
+    assert cluster.export_contents("disk")[:BLOCK_BYTES] == LATEST_BLOCK
+
+
 def test_lost_move_that_was_given_up_changes_no_snapshot(cluster):
     lose_move_to_new_servers(cluster)
-    with interrupt_targets(cluster, "stop"):
-        cluster.accept_loss()
-        cluster.run_kobalt("volume", "detach", "disk", check=False)
-        cluster.attach_volume("disk")
-        cluster.run_kobalt("snapshot", "create", "disk@daily")
-        expected = cluster.export_contents("disk@daily")
+    assert "--give-up 5,6" in cluster.run_refused("cluster", "accept-loss", "--confirm-data-loss")
+    cluster.accept_loss()
+    cluster.run_kobalt("volume", "detach", "disk", check=False)
+    cluster.attach_volume("disk")
+    cluster.run_kobalt("snapshot", "create", "disk@daily")
+    expected = cluster.export_contents("disk@daily")
+    cluster.start_processes(*TARGET_NAMES)
     cluster.wait_for_problem("server 5 has 1 abandoned copies")
     assert "no partition" in cluster.run_refused("cluster", "accept-loss", "--confirm-data-loss")
     assert cluster.export_contents("disk@daily") == expected

@@ -98,15 +98,6 @@ void restore_etcd_and_disk(Scheduler& scheduler) {
   simulation.cluster.get_operator().fetch_volume("recent");
 }
 
-proto::RecoverClusterReply confirm_recovery(Simulation& simulation, bool accepts_outdated_archive) {
-  OperatorNode& operator_node = simulation.cluster.get_operator();
-  simulation.scheduler.run_for(20s);
-  proto::RecoverClusterRequest request;
-  request.set_outage_token(operator_node.execute_request(kRecoverCluster).outage_token());
-  request.set_accepts_outdated_archive(accepts_outdated_archive);
-  return operator_node.execute_request(kRecoverCluster, request);
-}
-
 /// A majority reports, and only the commit ids of the voters show that the archive is outdated.
 void recover_with_outdated_witness(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 2 * kWitnessCount + 1));

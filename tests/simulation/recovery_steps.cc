@@ -22,6 +22,15 @@ bool recover_cluster(Simulation& simulation, bool accepts_loss) {
   return reply->was_recovered();
 }
 
+proto::RecoverClusterReply confirm_recovery(Simulation& simulation, bool accepts_outdated_archive) {
+  OperatorNode& operator_node = simulation.cluster.get_operator();
+  simulation.scheduler.run_for(std::chrono::seconds(20));
+  proto::RecoverClusterRequest request;
+  request.set_outage_token(operator_node.execute_request(kRecoverCluster).outage_token());
+  request.set_accepts_outdated_archive(accepts_outdated_archive);
+  return operator_node.execute_request(kRecoverCluster, request);
+}
+
 void accept_unverified_volumes(Simulation& simulation) {
   if (!read_etcd_state(simulation).get_catalog_totals().unverified_ids.empty()) {
     simulation.cluster.get_operator().execute_request(kAcceptVolumes);

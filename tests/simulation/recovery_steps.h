@@ -1,6 +1,7 @@
 #pragma once
 
 #include "monitor/state/cluster_state.h"
+#include "protocol/messages/archive.pb.h"
 #include "simulation/simulation.h"
 
 namespace kobalt {
@@ -9,6 +10,9 @@ namespace kobalt {
 
 /// `kobalt cluster recover`. Returns false if the state in etcd was current.
 bool recover_cluster(Simulation& simulation, bool accepts_loss = false);
+
+/// Waits for the offers, and sends one confirmed request.
+proto::RecoverClusterReply confirm_recovery(Simulation& simulation, bool accepts_outdated_archive);
 
 /// `kobalt volume accept --all`.
 void accept_unverified_volumes(Simulation& simulation);
