@@ -73,10 +73,10 @@ void remove_forked_members(std::vector<PartitionRow>& rows, const Inventories& i
   }
 }
 
-bool is_divergent(const ReplicaRecord* record, ServerId server_id, const PartitionRow& row) {
-  return record != nullptr &&
-         (record->is_divergent ||
-          (record->row.has_member(server_id) && record->row.forced_epoch != row.forced_epoch));
+/// Whether an accepted loss separates the copy from `row`. Either side may then have unique writes.
+bool is_divergent(const ReplicaRecord* record, const PartitionRow& row) {
+  return record == nullptr ? row.forced_epoch != 0
+                           : record->is_divergent || record->row.forced_epoch != row.forced_epoch;
 }
 
 }  // namespace
@@ -128,7 +128,7 @@ RowRecoveryPlan plan_recovery(const ClusterMap& map, const Inventories& inventor
       }
       const bool is_abandoned =
           row.is_serving() &&
-          is_divergent(find_value(inventory.records, partition_id), server_id, row);
+          is_divergent(find_value(inventory.records, partition_id), row);
       (is_abandoned ? plan.abandoned_copies : plan.retained_copies)
           .insert({server_id, partition_id});
     }
