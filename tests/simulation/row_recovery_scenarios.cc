@@ -108,24 +108,48 @@ void ignore_inventory_of_wiped_server(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
-/// The recovered row is moving, and its new member stays down.
+/// Recovers while the first of the returned replicas is being replaced. No move can commit.
+std::array<ServerNode*, kReplicaCount> recover_during_move(Simulation& simulation) {
+  ServerNode& witness = stop_witness(simulation);
+  const std::array replicas = shuffle_replicas(simulation);
+  lose_requests(simulation.cluster.get_servers(), kGetPartitionDigests.id);
+  replicas[0]->crash_process();
+  simulation.cluster.wait_until("a move has begun",
+                                [&] { return read_row(simulation).is_moving(); });
+  simulation.scheduler.run_for(5s);
+  recover_from_witness(simulation, witness);
+  return replicas;
+}
+
+/// The new member of a recovered move is drained.
 void keep_recovered_move(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kServerCount));
   Cluster& cluster = simulation.cluster;
-  ServerNode& witness = stop_witness(simulation);
-  const auto [replaced, second, third] = shuffle_replicas(simulation);
-  lose_requests(cluster.get_servers(), kGetPartitionDigests.id);
-  replaced->crash_process();
-  cluster.wait_until("a move has begun", [&] { return read_row(simulation).is_moving(); });
-  scheduler.run_for(5s);
-  const ServerSet target = read_row(simulation).target;
-  recover_from_witness(simulation, witness);
+  const auto [replaced, second, third] = recover_during_move(simulation);
   start_servers(simulation, {second, third});
-  scheduler.run_for(simulation.environment.parameters.monitor.rebuild_delay + 10s);
+  const ServerSet target = read_row(simulation).target;
+  for (const ServerId server_id : target) {
+    if (!read_row(simulation).replicas.contains(server_id)) {
+      cluster.request_membership(server_id, proto::MEMBERSHIP_DRAINING);
+    }
+  }
+  scheduler.run_for(10s);
   const PartitionRow row = read_row(simulation);
   require_condition(row.is_serving() && row.is_pinned && row.target == target,
                     "a move that may have committed is not dropped");
   simulation.require_convergence();
+}
+
+/// A recovered move loses the majority of its target, but not that of its replicas.
+void give_up_target_of_recovered_move(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kServerCount));
+  const auto [replaced, second, third] = recover_during_move(simulation);
+  start_servers(simulation, {replaced, second, third});
+  third->crash_process();
+  scheduler.run_for(8s);
+  std::ranges::for_each(simulation.cluster.get_servers(), &Node::clear_loss_probabilities);
+  require_condition(accept_loss(simulation).partition_ids_size() == 1, "the partition qualifies");
+  simulation.workload.cover_volumes(OperationKind::kRead);
 }
 
 /// The archive lacks an accepted loss, and the two replicas that it gave up confirm their row.
@@ -174,6 +198,7 @@ std::vector<Scenario> list_row_recovery_scenarios() {
   return {{"find_lost_moves", find_lost_moves},
           {"ignore_inventory_of_wiped_server", ignore_inventory_of_wiped_server},
           {"keep_recovered_move", keep_recovered_move},
+          {"give_up_target_of_recovered_move", give_up_target_of_recovered_move},
           {"abandon_copy_of_lost_salvage", abandon_copy_of_lost_salvage},
           {"abandon_copy_of_lost_move", abandon_copy_of_lost_move}};
 }

@@ -37,11 +37,13 @@ void describe_plans(const absl::btree_map<PartitionId, SalvagePlan>& plans,
 bool LossAcceptance::has_lost_majority(PartitionId partition_id) const {
   const PartitionRow& row = state_.get_map().rows[partition_id];
   const auto get_state = [&](ServerId id) { return tracker_.get_copy_state(id, partition_id); };
-  return !row.replicas.empty() &&
-         (!row.is_serving() ||
-          (std::ranges::count(row.replicas, CopyState::kUnreported, get_state) == 0 &&
-           !row.replicas.has_majority(
-               [&](ServerId id) { return get_state(id) > CopyState::kFailed; })));
+  const auto is_majority_lost = [&](const ServerSet& servers) {
+    return std::ranges::count(servers, CopyState::kUnreported, get_state) == 0 &&
+           !servers.has_majority([&](ServerId id) { return get_state(id) > CopyState::kFailed; });
+  };
+  // Any other move is dropped when its target loses the majority.
+  return !row.replicas.empty() && (!row.is_serving() || is_majority_lost(row.replicas) ||
+                                   (row.is_pinned && is_majority_lost(row.target)));
 }
 
 bool LossAcceptance::can_run_round(PartitionId partition_id) const {
