@@ -219,7 +219,23 @@ void handle_renewal(Leader& leader, proto::RenewLeasesRequest request, Responder
                                 renew, kSendReply);
 }
 
+/// Only a server can show that etcd was restored, and an override would hide that for good.
+Result<void> check_server_contact(Leader& leader) {
+  const ServerTracker& tracker = leader.get_tracker();
+  const auto& servers = leader.get_state().get_map().servers;
+  if (!servers.empty() && tracker.count_starting_servers() == 0 &&
+      std::ranges::none_of(servers,
+                           [&](const auto& server) { return tracker.is_up(server.first); })) {
+    return make_error(ErrorCode::kUnavailable, "no server is running; start at least one");
+  }
+  return {};
+}
+
 void handle_loss(Leader& leader, proto::AcceptLossRequest request, Responder responder) {
+  if (const Result<void> contacted = check_server_contact(leader); !contacted) {
+    responder.send_error(contacted.error());
+    return;
+  }
   const Scope scope = request.is_dry_run() ? Scope::kQuery : Scope::kMap;
   RequestRouter::submit_request(
       leader, scope, std::move(request), std::move(responder),
@@ -326,18 +342,6 @@ void randomize_first_volume_id(Leader& leader, ChangeDraft& draft) {
   if (leader.get_options().has_random_volume_ids && draft.get_last_volume_id() == 0) {
     draft.skip_volume_ids((std::uint64_t{1} << 40U) + (leader.generate_random() >> 24U));
   }
-}
-
-/// Only a server can show that etcd was restored, and an override would hide that for good.
-Result<void> check_server_contact(Leader& leader) {
-  const ServerTracker& tracker = leader.get_tracker();
-  const auto& servers = leader.get_state().get_map().servers;
-  if (!servers.empty() && tracker.count_starting_servers() == 0 &&
-      std::ranges::none_of(servers,
-                           [&](const auto& server) { return tracker.is_up(server.first); })) {
-    return make_error(ErrorCode::kUnavailable, "no server is running; start at least one");
-  }
-  return {};
 }
 
 proto::Round make_round(std::uint64_t number) {
