@@ -127,8 +127,7 @@ RowRecoveryPlan plan_recovery(const ClusterMap& map, const Inventories& inventor
         continue;
       }
       const bool is_abandoned =
-          row.is_serving() &&
-          is_divergent(find_value(inventory.records, partition_id), row);
+          row.is_serving() && is_divergent(find_value(inventory.records, partition_id), row);
       (is_abandoned ? plan.abandoned_copies : plan.retained_copies)
           .insert({server_id, partition_id});
     }
