@@ -336,6 +336,12 @@ std::optional<ReadMachine::Requests> ReadMachine::plan_requests(MemberMask await
                     (!quorum_.has_data_reply() || quorum_.is_decisive(replied));
   Requests requests;
   const auto request_fastest = [&](MemberMask members) {
+    // Data from a member that still owes a write to the blocks would need a second request.
+    if (needs_data && (members & quorum_.get_sufficient_members()).none()) {
+      const MemberMask complete = members & ~chunks_.current_replicas.get_trailing_members(
+                                                request_.chunk_index, request_.range);
+      members = complete.any() ? complete : members;
+    }
     const MemberMask member = chunks_.cluster.select_fastest(get_replica_set(), members, now);
     (std::exchange(needs_data, false) ? requests.data : requests.versions) |= member;
     return member;

@@ -18,12 +18,19 @@ void CurrentReplicas::Entry::disqualify_members(MemberMask members) {
 }
 
 MemberMask CurrentReplicas::get_readable_members(ChunkIndex chunk_index, BlockRange range) {
-  MemberMask members = get_entry(chunk_index).current_bits;
-  const auto position = trailing_writes_.find(chunk_index);
-  if (position != trailing_writes_.end() && !is_mutated("r8_ignore_trailing_write")) {
+  const MemberMask members = get_entry(chunk_index).current_bits;
+  return is_mutated("r8_ignore_trailing_write")
+             ? members
+             : members & ~get_trailing_members(chunk_index, range);
+}
+
+MemberMask CurrentReplicas::get_trailing_members(ChunkIndex chunk_index, BlockRange range) const {
+  MemberMask members;
+  if (const auto position = trailing_writes_.find(chunk_index);
+      position != trailing_writes_.end()) {
     for (const TrailingWrite& write : position->second) {
       if (has_overlap(write.range, range)) {
-        members.reset(write.member_index);
+        members.set(write.member_index);
       }
     }
   }
@@ -60,28 +67,24 @@ void CurrentReplicas::finish_check(ChunkIndex chunk_index, const DigestTally& ta
 
 void CurrentReplicas::record_quorum(ChunkIndex chunk_index, const BlockExtent& write,
                                     const WriteQuorum& quorum) {
-  Entry* entry = find_entry(chunk_index);
-  if (entry == nullptr || entry->get_tracked().none()) {
-    return;
-  }
   const ReplicaSet& replica_set = quorum.get_replica_set();
   if (have_members_changed(chunk_index, replica_set.get_epoch())) {
-    entry->disqualify_members(MemberMask().set());
+    forget_chunk(chunk_index);
     return;
   }
-  if (!is_mutated("r8_ignore_missed_write")) {
-    entry->disqualify_members(quorum.get_idle());
-  }
+  MemberMask missing = is_mutated("r8_ignore_missed_write") ? MemberMask() : quorum.get_idle();
   replica_set.visit_members(
-      quorum.get_pending() & entry->get_tracked(),
-      [&](std::uint32_t member_index, ServerId /*server_id*/) {
+      quorum.get_pending(), [&](std::uint32_t member_index, ServerId /*server_id*/) {
         auto& writes = trailing_writes_[chunk_index];
         if (writes.size() < kMaxTrailingWriteCount) {
           writes.push_back({write.version.sequence, write.range, member_index});
         } else {
-          entry->disqualify_members(MemberMask().set(member_index));
+          missing.set(member_index);
         }
       });
+  if (missing.any()) {
+    disqualify_members(chunk_index, missing);
+  }
 }
 
 void CurrentReplicas::record_trailing_reply(ChunkIndex chunk_index, Version version,
@@ -103,13 +106,13 @@ void CurrentReplicas::record_trailing_reply(ChunkIndex chunk_index, Version vers
     trailing_writes_.erase(position);
   }
   if (!is_acknowledged && !is_mutated("r8_ignore_missed_write")) {
-    get_entry(chunk_index).disqualify_members(MemberMask().set(member_index));
+    disqualify_members(chunk_index, MemberMask().set(member_index));
   }
 }
 
-void CurrentReplicas::forget_chunk(ChunkIndex chunk_index) {
+void CurrentReplicas::disqualify_members(ChunkIndex chunk_index, MemberMask members) {
   if (Entry* entry = find_entry(chunk_index)) {
-    entry->disqualify_members(MemberMask().set());
+    entry->disqualify_members(members);
   }
 }
 

@@ -38,6 +38,9 @@ class CurrentReplicas {
   /// Returns the members, in the current epoch, of which any one may serve a read of `range`.
   [[nodiscard]] MemberMask get_readable_members(ChunkIndex chunk_index, BlockRange range);
 
+  /// Returns the members that have yet to acknowledge a completed write to `range`.
+  [[nodiscard]] MemberMask get_trailing_members(ChunkIndex chunk_index, BlockRange range) const;
+
   /// Counts a read, and returns true if a check is due. The caller then calls start_check when it
   /// requests the digests, and finish_check exactly once.
   [[nodiscard]] bool record_read(ChunkIndex chunk_index, const ReplicaSet& replica_set);
@@ -51,7 +54,7 @@ class CurrentReplicas {
                              bool is_acknowledged);
 
   /// Disqualifies every replica of a chunk that is no longer reconciled.
-  void forget_chunk(ChunkIndex chunk_index);
+  void forget_chunk(ChunkIndex chunk_index) { disqualify_members(chunk_index, MemberMask().set()); }
 
  private:
   static constexpr ChunkIndex kChunksPerPage = 128;
@@ -79,6 +82,7 @@ class CurrentReplicas {
     std::uint32_t member_index = 0;
   };
 
+  void disqualify_members(ChunkIndex chunk_index, MemberMask members);
   /// Returns null if the chunk's page does not exist.
   Entry* find_entry(ChunkIndex chunk_index);
   Entry& get_entry(ChunkIndex chunk_index);
