@@ -1,7 +1,7 @@
 # PROMISE-40: few simulated runs miss a limit of throughput or latency (open)
 
 - **Found by** the simulator, in 1,000 seeds of each directed scenario at commit da618f9.
-- **Cause.** Not investigated, and no fix was tried.
+- **Cause.** The first row is explained below. The others were not investigated.
 - **Test.** `test_scenario_keeps_its_limit`, an expected failure.
 
 | Scenario | Failed seeds | Example | Symptom |
@@ -9,3 +9,18 @@
 | `share_link_with_bulk_guest` | 10 | 7000074 | A third of the link's throughput instead of 80% |
 | `share_server_links_with_bulk_guests` | 5 | 7000009 | 73 to 79% of the links, or a quiet guest's p99 of up to 10.7 ms instead of 10 |
 | `return_to_epoch_of_servers` | 2 | 7000062 | An operation of up to 104 ms instead of 100 |
+
+## A third of the client's link (fixed)
+
+A trace of seven failing seeds showed the same state. The first burst queues on the client's own link, and reduces the window of
+the server that is in most partitions. That server's copies wait in the client, so it lags. A lagging member got direct copies
+during the forwarding trial. Two copies on the link gave a gain of 1.2 to 2.0, under the required 2.2, and sustained the lag.
+
+| Change | `share_link_with_bulk_guest` | `share_server_links_with_bulk_guests` |
+|---|---|---|
+| None | 7 of 600 seeds fail | 0 of 200 |
+| A server's window disregards the delay of the latest other server | 0 of 400 | 6 of 150: the quiet guest's p99 is 10.1 to 12.9 ms |
+| It disregards the lowest delay of three other servers | 1 of 300 | 2 of 200 |
+| A member receives forwarded data if its round trip is short, even while it lags (chosen) | 0 of 400 | 0 of 200 |
+
+The first guess, a trial that is too short, was wrong.

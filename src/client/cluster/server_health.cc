@@ -64,7 +64,7 @@ DelaySample ServerHealth::record_success(const RequestRecord& request, Duration 
     previous_min_delay_ = std::exchange(min_delay_, Duration::max());
   }
   if (request.data_bytes > 0) {
-    last_latency_ = {now - request.submit_time, now};
+    last_latency_ = {now - request.submit_time, now, latency};
     queue_time_ = (get_queue_time(now) + server_time - kMaxServiceTime) / 2;
     queue_sample_time_ = now;
   }

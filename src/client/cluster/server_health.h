@@ -23,6 +23,8 @@ struct LatencySample {
   /// Duration::max() for a refusal.
   Duration latency;
   TimePoint reply_time;
+  /// The latency without the wait for a window.
+  Duration round_trip = Duration::max();
 };
 
 /// A read or write of blocks, as the health of its server accounts for it.

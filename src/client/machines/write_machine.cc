@@ -89,21 +89,25 @@ WriteActions WriteMachine::start_replication(TimePoint now) {
 }
 
 void WriteMachine::select_relay(WriteActions& actions, TimePoint now) const {
-  // Reads may still avoid a server because of an earlier queue on this client's own link.
+  // A queue on this client's own link makes reads avoid a server, and reduces its window until its
+  // writes lag. Direct copies to it would sustain that queue, so only its round trip counts.
   const MemberMask members =
       actions.send & get_replica_set().select_members([&](ServerId server_id) {
         const ServerHealth& health = chunks_.cluster.get_health(server_id);
         const std::optional<LatencySample>& sample = health.get_last_latency();
         return !health.is_suspect(now) ||
-               (health.is_responsive(now) && !health.has_late_request(now) && sample &&
-                sample->latency < kMaxPollInterval && now - sample->reply_time < kMaxHedgeDelay);
+               (health.is_responsive(now) && sample && sample->round_trip < kMaxPollInterval &&
+                now - sample->reply_time < kMaxHedgeDelay);
       });
-  if (members.count() < 2) {
+  const MemberMask relays = members & get_replica_set().select_members([&](ServerId server_id) {
+    return !chunks_.cluster.get_health(server_id).has_late_request(now);
+  });
+  if (members.count() < 2 || relays.none()) {
     return;
   }
   // Rotation spreads the forwarding of a sequential write over the members' links.
   std::size_t relay_index = get_extent().version.sequence % get_replica_set().get_size();
-  while (!members[relay_index]) {
+  while (!relays[relay_index]) {
     relay_index = (relay_index + 1) % kMaxMemberCount;
   }
   actions.relay.set(relay_index);
