@@ -6,6 +6,7 @@
 #include "simulation/duplicate_gateways.h"
 #include "simulation/fault_schedule.h"
 #include "simulation/loss_steps.h"
+#include "simulation/outage_schedules.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
@@ -177,6 +178,9 @@ std::vector<Scenario> list_random_scenarios() {
           {"random_snapshots", run_faults_with_snapshots},
           {"random_etcd_losses", run_etcd_losses},
           {"random_accepted_losses", run_accepted_losses},
+          {"random_outdated_archives", run_outdated_archives},
+          {"random_awaited_members", run_long_wait},
+          {"random_long_power_cuts", run_long_power_cuts},
           {"random_full_disks", run_faults_on_full_disks}};
 }
 

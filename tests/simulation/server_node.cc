@@ -116,6 +116,13 @@ void ServerNode::handle_exit(const Result<void>& result) {
     });
     return;
   }
+  if (get_error_code(result) == ErrorCode::kConflict && std::exchange(may_be_evicted_, false)) {
+    exit_event_id_ = get_environment().scheduler.schedule_event({}, [this] {
+      crash_process();
+      start_process();
+    });
+    return;
+  }
   if (!result && !is_clone_) {
     report_violation("{} needs an operator: {}", get_host(), result.error().message);
   }

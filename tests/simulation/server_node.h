@@ -24,6 +24,8 @@ class ServerNode final : public Node {
   /// Asks the server to stop, as SIGTERM does. The process ends when it has.
   void stop_cleanly();
   [[nodiscard]] bool is_stopping() const { return is_running() && is_stopping_; }
+  /// A recovery without this server makes it exit once. It then restarts, as its unit would.
+  void permit_eviction() { may_be_evicted_ = true; }
   void set_disk_conditions(const DiskConditions& conditions);
   void wipe_disks();
 
@@ -68,6 +70,7 @@ class ServerNode final : public Node {
   std::map<std::string, SimulatedRemoteLoop> disk_loops_;
   std::unique_ptr<Server> server_;
   bool is_stopping_ = false;
+  bool may_be_evicted_ = false;
   Scheduler::EventId exit_event_id_ = 0;
 };
 
