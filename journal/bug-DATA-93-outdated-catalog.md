@@ -15,3 +15,7 @@ archives were overwritten, and health was `ok`. One flag confirmed both a harmle
 | The proof of leadership | A linearizable read, or a write. | A write, which does not rely on the reads of a paused etcd member. A stale read was not reproduced, and the cost was not measured. |
 
 Servers store no generations, so status reports lost layers only. A lost attachment alone leaves no mixture.
+
+**Wrong guess.** With `HistoryId`, it seemed unnecessary that some server knows a later state than etcd. But the only
+server of a second founding is all of its voters, so `cluster recover` restored that empty cluster without a
+confirmation. The first cluster's servers refused the result, so nothing was lost, but the command had reported success.
