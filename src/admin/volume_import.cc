@@ -6,6 +6,7 @@
 #include "admin/import_transaction.h"
 #include "protocol/access_policy.h"
 #include "protocol/messages/monitor_methods.h"
+#include "transfer/converted_image.h"
 #include "transfer/delta_file.h"
 #include "transfer/image_format.h"
 #include "transfer/raw_image.h"
@@ -24,6 +25,9 @@ class Importer {
   [[nodiscard]] std::uint64_t get_copied_bytes() const { return transfer_.copied_bytes; }
 
   Result<void> import_input(InputFile& file) {
+    if (!options_.converted_format.empty()) {
+      return import_converted_image(file);
+    }
     const std::uint64_t size_bytes = file.get_size_bytes();
     const std::uint64_t area_bytes = std::min<std::uint64_t>(size_bytes, kSignatureAreaBytes);
     const Result<Buffer> head = file.read_bytes({0, area_bytes});
@@ -35,17 +39,16 @@ class Importer {
       return apply_delta(file.get_name(), *head,
                          [&] { return Result<InputFile>(std::move(file)); });
     }
-    const auto copy_file = [&](Volume& volume, const proto::VolumeInfo& /*info*/) {
-      return import_raw_file(transfer_, file, volume).map([&] {
-        warn_about_padding(file.get_name(), size_bytes);
-      });
-    };
-    return check_format(file.get_name(), head->get_span(), tail->get_span())
-        .and_then([&] { return check_size(file.get_name(), size_bytes); })
-        .and_then([&] { return fill_new_volume(size_bytes, copy_file); });
+    return check_format(file.get_name(), head->get_span(), tail->get_span()).and_then([&] {
+      return copy_image(file.get_name(), file);
+    });
   }
 
   Result<void> import_input(InputStream& stream) {
+    if (!options_.converted_format.empty()) {
+      return stream.copy_to_temporary_file(transfer_).and_then(
+          [this](const InputFile& file) { return import_converted_image(file); });
+    }
     const std::string& name = stream.get_name();
     const Result<Buffer> head = stream.peek_piece(transfer_);
     if (!head) {
@@ -74,6 +77,28 @@ class Importer {
   }
 
  private:
+  Result<void> import_converted_image(const InputFile& file) {
+    if (options_.follows_backing_files && options_.path == kStandardStreamPath) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--follow-backing-files needs the image's path, not standard input");
+    }
+    return ConvertedImage::open_image(transfer_, file, options_.converted_format,
+                                      options_.follows_backing_files ? options_.path : "")
+        .and_then([&](const ConvertedImage& image) { return copy_image(file.get_name(), image); });
+  }
+
+  Result<void> copy_image(const std::string& input_name, const ImageSource& image) {
+    const std::uint64_t size_bytes = image.get_size_bytes();
+    const auto copy_file = [&](Volume& volume, const proto::VolumeInfo& /*info*/) {
+      return import_raw_file(transfer_, image, volume).map([&] {
+        warn_about_padding(input_name, size_bytes);
+      });
+    };
+    return check_size(input_name, size_bytes).and_then([&] {
+      return fill_new_volume(size_bytes, copy_file);
+    });
+  }
+
   [[nodiscard]] bool is_delta(const Buffer& head) const {
     return !options_.is_raw && find_delta_version(head.get_span());
   }

@@ -12,6 +12,10 @@ struct ImportOptions {
   std::string name;
   /// The input is a raw image, whatever its first and last bytes are.
   bool is_raw = false;
+  /// One of kConvertedFormats, or empty.
+  std::string converted_format;
+  /// An image of that format may refer to any other file.
+  bool follows_backing_files = false;
   /// If not 0, the size that a raw image must have. Nothing else shows that a pipe ended early.
   std::uint64_t expected_bytes = 0;
   /// Accepts a delta file of format 1, which cannot prove its base.

@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/session_action.h"
+#include "transfer/image_format.h"
 #include "transfer/transfer.h"
 
 namespace kobalt {
@@ -47,14 +48,28 @@ Result<void> run_export(Session& session, const GlobalOptions& global,
 void add_import_command(const CommandGroup& volume_group) {
   const auto options = std::make_shared<ImportOptions>();
   CLI::App& parser = volume_group.add_command(
-      {"import", "Create a volume from a raw image, or apply a delta file to one",
+      {"import", "Create a volume from a disk image, or apply a delta file to one",
        "kobalt volume import debian.raw debian"},
       make_session_action(run_import, options));
   parser.add_option("FILE", options->path, "A file, a block device, or - for standard input")
       ->required();
   parser.add_option("NAME", options->name, "The volume's name")->required();
-  parser.add_flag("--raw", options->is_raw,
-                  "FILE is a raw image, whatever its first bytes look like");
+  std::vector<std::string> formats(kConvertedFormats.begin(), kConvertedFormats.end());
+  formats.emplace_back("raw");
+  CLI::Option* format = parser
+                            .add_option_function<std::string>(
+                                "--format",
+                                [options](const std::string& name) {
+                                  options->is_raw = name == "raw";
+                                  options->converted_format = options->is_raw ? "" : name;
+                                },
+                                "FILE has this format, whatever its first bytes look like")
+                            ->check(CLI::IsMember(formats));
+  parser.add_flag("--raw", options->is_raw, "The same as --format raw")->excludes(format);
+  parser
+      .add_flag("--follow-backing-files", options->follows_backing_files,
+                "Also read the files that the image refers to; only for a trusted image")
+      ->needs(format);
   add_size_option(parser, "--size", options->expected_bytes,
                   "Fail unless a raw image has this size, as when a pipe ends early");
   parser.add_flag("--unverified-base", options->allows_unverified_base,

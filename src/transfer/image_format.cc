@@ -123,10 +123,12 @@ Result<void> check_raw_image(const std::string& name, ByteSpan head, ByteSpan ta
   };
   std::string reason;
   if (const auto image = find_format(kImageSignatures)) {
+    const bool is_importable = std::ranges::count(kConvertedFormats, *image) > 0;
     reason = fmt::format(
-        "a {0} image, not a raw one; convert it with `qemu-img convert -f {0} -O raw`, to a file "
+        "a {0} image, not a raw one; {1}convert it with `qemu-img convert -f {0} -O raw`, to a "
+        "file "
         "or, with -n, to the URI of an attached volume",
-        *image);
+        *image, is_importable ? fmt::format("import it with --format {}, or ", *image) : "");
   } else if (const auto archive = find_format(kArchiveSignatures)) {
     reason = fmt::format("a {} file, not a raw image; unpack it first", *archive);
   } else if (const auto program = find_format(kBackupSignatures)) {

@@ -11,21 +11,37 @@
 
 namespace kobalt {
 
+/// The bytes of a disk, which are read with blocking calls.
+class ImageSource {
+ public:
+  virtual ~ImageSource() = default;
+
+  [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;
+  /// Bytes beyond the end read as zeros.
+  [[nodiscard]] virtual Result<Buffer> read_bytes(ByteRange range) const = 0;
+  /// Skips holes. Returns the size if only a hole remains.
+  [[nodiscard]] virtual Result<std::uint64_t> find_data(std::uint64_t offset_bytes) const = 0;
+};
+
 /// A file or block device that is read with blocking calls. Once its size or a file's modification
 /// time has changed, every call fails, so all data that is returned is from one version.
-class InputFile {
+class InputFile final : public ImageSource {
  public:
   /// `name` is for messages.
   InputFile(std::string name, FileDescriptor descriptor);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
-  [[nodiscard]] std::uint64_t get_size_bytes() const { return version_.size_bytes; }
+  [[nodiscard]] std::uint64_t get_size_bytes() const override { return version_.size_bytes; }
   [[nodiscard]] bool is_block_device() const { return version_.is_block_device; }
 
-  /// Bytes beyond the end of the file read as zeros.
-  [[nodiscard]] Result<Buffer> read_bytes(ByteRange range) const;
-  /// Skips the holes of a sparse file. Returns the file's size if only a hole remains.
-  [[nodiscard]] Result<std::uint64_t> find_data(std::uint64_t offset_bytes) const;
+  /// Returns a path at which a child process can open this very file, even if it has no name.
+  [[nodiscard]] std::string get_proc_path() const {
+    return fmt::format("/proc/{}/fd/{}", ::getpid(), descriptor_.get_number());
+  }
+
+  [[nodiscard]] Result<Buffer> read_bytes(ByteRange range) const override;
+  [[nodiscard]] Result<std::uint64_t> find_data(std::uint64_t offset_bytes) const override;
+  [[nodiscard]] Result<void> check_unchanged() const;
 
  private:
   struct Version {
@@ -38,7 +54,6 @@ class InputFile {
   };
 
   [[nodiscard]] Version read_version() const;
-  [[nodiscard]] Result<void> check_unchanged() const;
 
   std::string name_;
   FileDescriptor descriptor_;

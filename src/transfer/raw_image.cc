@@ -90,7 +90,7 @@ class VolumeAppender {
 
 }  // namespace
 
-Result<void> import_raw_file(Transfer& transfer, const InputFile& file, Volume& volume) {
+Result<void> import_raw_file(Transfer& transfer, const ImageSource& file, Volume& volume) {
   OperationWindow window(transfer.loop);
   const std::uint64_t size_bytes = file.get_size_bytes();
   for (std::uint64_t offset = 0;; offset += kTransferBytes) {

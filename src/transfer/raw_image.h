@@ -10,7 +10,7 @@
 namespace kobalt {
 
 /// Writes the data of a raw image to `volume`, which reads as zeros and is large enough.
-Result<void> import_raw_file(Transfer& transfer, const InputFile& file, Volume& volume);
+Result<void> import_raw_file(Transfer& transfer, const ImageSource& file, Volume& volume);
 
 struct StreamSummary {
   std::uint64_t size_bytes = 0;
