@@ -45,7 +45,7 @@ install_packages() {
 # Downloads the test guests' kernel, so that no test depends on the network. The package index is
 # refreshed first, because Debian withdraws the kernels that an old one names.
 fetch_guest_kernel() {
-  if [[ ! -d build/guest-image ]]; then
+  if [[ ! -d build/guest-kernel ]]; then
     run_as_root apt-get update -qq
     PYTHONPATH=bench /usr/bin/python3 -B -c 'from kobalt_bench import guest; guest.fetch_kernel()'
   fi

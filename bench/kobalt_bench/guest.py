@@ -14,7 +14,7 @@ from typing import Any
 from kobalt_bench.cluster import REPOSITORY_DIRECTORY
 from kobalt_bench.control import TIMEOUT_SECONDS, BenchmarkError, run_program, wait_until
 
-IMAGE_DIRECTORY = REPOSITORY_DIRECTORY / "build/guest-image"
+IMAGE_DIRECTORY = REPOSITORY_DIRECTORY / "build/guest-kernel"
 KERNEL_PATH = IMAGE_DIRECTORY / "vmlinuz"
 INIT_PATH = Path(__file__).with_name("guest_init.sh")
 KERNEL_COMMAND_LINE = "console=ttyS0 quiet"
@@ -29,6 +29,8 @@ MODULE_NAMES = (
     "virtio_pci",
     "virtio_blk",
 )
+# What a guest also needs to run a gateway with kernel devices.
+GATEWAY_MODULE_NAMES = ("failover", "net_failover", "virtio_net", "nbd")
 POLL_SECONDS = 0.02
 
 
@@ -46,11 +48,13 @@ def fetch_kernel() -> None:
         run_program(
             "dpkg-deb", "--extract", next(directory.glob("*.deb")), ".", directory=directory
         )
-        (directory / "image/modules").mkdir(parents=True)
+        (directory / "image").mkdir()
         next(directory.glob("boot/vmlinuz-*")).rename(directory / "image/vmlinuz")
-        for index, name in enumerate(MODULE_NAMES):
-            module_path = next(directory.glob(f"lib/**/{name}.ko"))
-            module_path.rename(directory / f"image/modules/{index}-{name}.ko")
+        for group, names in (("modules", MODULE_NAMES), ("gateway-modules", GATEWAY_MODULE_NAMES)):
+            (directory / "image" / group).mkdir()
+            for index, name in enumerate(names):
+                module_path = next(directory.glob(f"lib/**/{name}.ko"))
+                module_path.rename(directory / f"image/{group}/{index}-{name}.ko")
         with contextlib.suppress(OSError):  # A concurrent test has finished first.
             (directory / "image").rename(IMAGE_DIRECTORY)
 

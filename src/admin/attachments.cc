@@ -1,5 +1,6 @@
 #include "admin/attachments.h"
 
+#include "admin/cluster_version.h"
 #include "admin/gateway_commands.h"
 #include "admin/polling.h"
 #include "admin/volumes.h"
@@ -27,17 +28,18 @@ Result<void> check_encoding(const AttachmentOptions& options) {
 }
 
 /// The gateway would find these errors only after it has attached the volume.
-Result<void> check_protocol(const AttachmentOptions& options) {
-  if (options.protocol != proto::PROTOCOL_VHOST_USER) {
+Result<void> check_protocol(Session& session, const AttachmentOptions& options) {
+  const proto::ExportProtocol protocol = options.protocol.value_or(proto::PROTOCOL_NBD);
+  if (protocol == proto::PROTOCOL_NBD) {
     return {};
   }
   if (!options.tcp_address.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "--tcp needs --protocol nbd");
   }
-  if (options.is_migrating) {
-    return check_migration_protocol(*options.protocol);
+  if (protocol == proto::PROTOCOL_DEVICE) {
+    return check_enabled(session, Feature::kKernelDevices, "--protocol device");
   }
-  return {};
+  return options.is_migrating ? check_migration_protocol(protocol) : Result<void>();
 }
 
 proto::AttachMode select_mode(const AttachmentOptions& options) {
@@ -160,7 +162,7 @@ Result<proto::ExportInfo> attach_volume(Session& session, const AttachmentOption
   const std::uint64_t attach_token =
       options.attach_token != 0 ? options.attach_token : session.get_loop().generate_random() | 1U;
   Result<proto::ExportInfo> info = check_encoding(options)
-                                       .and_then([&] { return check_protocol(options); })
+                                       .and_then([&] { return check_protocol(session, options); })
                                        .and_then([&] {
                                          return retry_on_conflict([&] {
                                            return request_export(session, options, attach_token);

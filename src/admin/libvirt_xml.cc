@@ -28,6 +28,14 @@ constexpr const char* kNbdDisk = R"(<disk type="network" device="disk">
   <target dev="vda" bus="virtio"/>
 </disk>)";
 
+constexpr const char* kBlockDisk = R"(<disk type="block" device="disk">
+  <driver name="qemu" type="raw" cache="none" io="native" discard="unmap" error_policy="stop" rerror_policy="stop"/>
+  <source dev="{}"/>
+  <blockio logical_block_size="512" physical_block_size="4096"/>
+  <serial>{}</serial>
+  <target dev="vda" bus="virtio"/>
+</disk>)";
+
 std::string escape_attribute(const std::string& text) {
   return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {"\"", "&quot;"}});
 }
@@ -50,10 +58,12 @@ Result<std::string> format_libvirt_disk(const proto::VolumeInfo& volume) {
         volume.holder().empty() ? "attach it first"
                                 : "that needs a gateway of this release and a finalized upgrade");
   }
-  if (address.starts_with('/')) {
-    return fmt::format(kVhostUserDisk, escape_attribute(address));
-  }
   const std::string serial = format_disk_serial(volume.volume_id());
+  if (address.starts_with('/')) {
+    return address.ends_with(kDeviceLinkExtension)
+               ? fmt::format(kBlockDisk, escape_attribute(address), serial)
+               : fmt::format(kVhostUserDisk, escape_attribute(address));
+  }
   if (const std::string prefix = format_nbd_unix_uri("", ""); address.starts_with(prefix)) {
     const std::string path = unescape_uri_component(address.substr(prefix.size()));
     return fmt::format(kNbdDisk, volume.name(),

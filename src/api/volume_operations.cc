@@ -12,6 +12,7 @@
 #include "api/retries.h"
 #include "base/layers.h"
 #include "protocol/messages/access_methods.h"
+#include "protocol/messages/export_address.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/trash_methods.h"
 
@@ -219,8 +220,7 @@ Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
                             .may_exist = call.get_flag("may_exist"),
                             .attach_token = derive_attach_token(call)};
   if (call.arguments.contains("protocol")) {
-    options.protocol =
-        call.get_string("protocol") == "nbd" ? proto::PROTOCOL_NBD : proto::PROTOCOL_VHOST_USER;
+    options.protocol = parse_protocol_name(call.get_string("protocol"));
   }
   if (options.is_forced && options.is_migrating) {
     return make_error(ErrorCode::kInvalidArgument, R"("force" excludes "migrate")");

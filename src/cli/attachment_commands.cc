@@ -2,6 +2,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/session_action.h"
+#include "protocol/messages/export_address.h"
 
 namespace kobalt {
 namespace {
@@ -59,11 +60,10 @@ void add_attachment_commands(const CommandGroup& volume_group) {
   attach
       .add_option_function<std::string>(
           "--protocol",
-          [options](const std::string& name) {
-            options->protocol = name == "nbd" ? proto::PROTOCOL_NBD : proto::PROTOCOL_VHOST_USER;
-          },
-          "Default: nbd, which --migrate needs; after a forced detach, the previous protocol")
-      ->check(CLI::IsMember({"nbd", "vhost-user"}));
+          [options](const std::string& name) { options->protocol = parse_protocol_name(name); },
+          "device is a block device of the kernel. Default: nbd; after a forced detach, the "
+          "previous protocol")
+      ->check(CLI::IsMember({"nbd", "vhost-user", "device"}));
   CLI::App& detach =
       add_command({"detach", "Stop exporting a volume", "kobalt volume detach vm-1"}, run_detach);
   detach.add_flag("--force", options->is_forced, "Take the volume from a gateway that is down");

@@ -103,6 +103,8 @@ void resume_and_detach(const proto::VolumeInfo& target, std::uint64_t start_sequ
         } else if (is_later_attachment(exports.get_attach_sequence(key), start_sequence)) {
           callback(make_error(ErrorCode::kFenced, "'{}' was attached after start_sequence={}",
                               target.name(), start_sequence));
+        } else if (const Result<void> unused = exports.check_unused(key); !unused) {
+          callback(forward_error(unused));
         } else {
           detach_if_exported(key, exports, std::move(callback));
         }

@@ -21,6 +21,7 @@ LeaderLink::LeaderLink(EventLoop& loop, MonitorChannel& monitors, const GatewayO
       options_(options),
       command_handler_(std::move(command_handler)),
       digest_handler_(std::move(digest_handler)),
+      crash_id_(options.crash_id),
       poll_timer_(loop) {
   send_poll();
 }
@@ -30,6 +31,7 @@ void LeaderLink::send_poll() {
   proto::GatewayReport report;
   *report.mutable_gateway() = options_.identity;
   report.set_version(options_.version);
+  report.set_crash_id(crash_id_);
   report.mutable_running_command_ids()->Add(running_command_ids_.begin(),
                                             running_command_ids_.end());
   for (const proto::GatewayCommandResult& result : results_) {
@@ -48,6 +50,7 @@ void LeaderLink::handle_instructions(const Result<proto::GatewayInstructions>& i
     return;
   }
   unreported_command_ids_.clear();
+  crash_id_ = 0;
   for (const proto::GatewayCommand& command : instructions->commands()) {
     start_command(command);
   }

@@ -45,6 +45,8 @@ class LeaderLink {
   CommandHandler command_handler_;
   DigestHandler digest_handler_;
   ClusterVersion cluster_version_ = kMinPeerVersion;
+  /// 0 once a poll with it has been answered.
+  std::uint64_t crash_id_;
   std::set<std::uint64_t> running_command_ids_;
   /// The latest results, for commands that are sent again after a failover. The oldest is first.
   std::deque<proto::GatewayCommandResult> results_;

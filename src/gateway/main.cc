@@ -14,6 +14,7 @@
 
 #include "config/cluster_config.h"
 #include "config/decimal_options.h"
+#include "gateway/device/device_sweeper.h"
 #include "gateway/gateway.h"
 #include "gateway/host/linux_host.h"
 #include "gateway/host/socket_listeners.h"
@@ -44,6 +45,7 @@ struct Arguments {
   std::string socket_group;
   SpreadMode spread_mode = SpreadMode::kByLoad;
   bool forwards_every_write = false;
+  bool ignores_libvirt = false;
   unsigned thread_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount);
   std::string http_address;
@@ -76,6 +78,7 @@ Result<void> serve_until_signal(GatewayEnvironment& environment, const Arguments
   }
   dispatcher = std::make_unique<ExportDispatcher>(
       std::bind_front(&LinuxEventLoop::post_task, &loop), std::move(workers));
+  device::DeviceSweeper sweeper(loop, environment.resources.devices);
   const auto handle_restoration = [&](const Result<void>& restored) {
     if (!restored && dispatcher->get_exports().empty()) {
       outcome = restored;
@@ -83,6 +86,7 @@ Result<void> serve_until_signal(GatewayEnvironment& environment, const Arguments
     } else {
       if (!is_stopping) {
         environment.resources.handoff.close_connections();
+        sweeper.start_sweeping();
       }
       sd_notify(0, "READY=1");
     }
@@ -93,6 +97,7 @@ Result<void> serve_until_signal(GatewayEnvironment& environment, const Arguments
   const auto signal_watcher = watch_shutdown_signals(loop, [&] {
     if (!std::exchange(is_stopping, true)) {
       spdlog::info("stopping");
+      sweeper.stop_sweeping();
       shutdown_timer.start(kShutdownTimeout, [&] { loop.stop(); });
       gateway->suspend_exports([&] { loop.stop(); });
     }
@@ -168,15 +173,20 @@ Result<void> serve_on_host(const ClusterConfig& config, LinuxHost& host,
   }
   return select_socket_group(arguments.socket_group, host.get_directory())
       .and_then([&](std::optional<gid_t> socket_group) {
-        GatewayEnvironment environment{config,
-                                       {config.monitor_addresses, host.get_identity(),
-                                        KOBALT_VERSION, host.get_directory(), socket_directory},
-                                       host,
-                                       {socket_group, ConnectionHandoff(host.get_handoff_path())},
-                                       ClientGroup(arguments.spread_mode)};
+        GatewayEnvironment environment{
+            config,
+            {config.monitor_addresses, host.get_identity(), KOBALT_VERSION, host.get_directory(),
+             socket_directory},
+            host,
+            {socket_group, ConnectionHandoff(host.get_handoff_path()),
+             device::DeviceRegistry(fmt::format("{} {}", config.cluster_id, host.get_directory())),
+             !arguments.ignores_libvirt},
+            ClientGroup(arguments.spread_mode)};
         environment.tuning.forwards_every_write = arguments.forwards_every_write;
+        environment.options.crash_id = host.record_start() ? host.generate_secret() : 0;
         ConnectionHandoff& handoff = environment.resources.handoff;
         Result<void> outcome = serve_until_signal(environment, arguments);
+        host.record_exit();
         const std::string control_address =
             get_gateway_control_address(config.runtime_directory, host.get_identity().name());
         if (const auto left =
@@ -196,6 +206,7 @@ Result<void> run_gateway(const Arguments& arguments) {
   if (!config) {
     return forward_error(config);
   }
+  device::avoid_reclaim_deadlock();
   const std::string name = arguments.name.empty() ? config->gateway_name : arguments.name;
   return LinuxHost::acquire_directory(config->runtime_directory, name)
       .and_then([&](const auto& host) { return serve_on_host(*config, *host, arguments); });
@@ -224,6 +235,8 @@ int main(int argc, char** argv) {
       "--socket-group", arguments.socket_group,
       fmt::format("The group that may open the volumes' sockets; default: {}, if it exists",
                   kobalt::kDefaultSocketGroup));
+  app.add_flag("--no-libvirt", arguments.ignores_libvirt,
+               "Do not run virsh to resume NBD guests after a restart, or to grow their disks");
   app.add_option("--threads", arguments.thread_count, "The threads that share the volumes")
       ->check(CLI::Range(1U, kobalt::kMaxThreadCount))
       ->capture_default_str();

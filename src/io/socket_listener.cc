@@ -87,8 +87,12 @@ Result<void> SocketListener::start_listening(const std::string& address) {
   if (!bound_address) {
     return forward_error(bound_address);
   }
-  address_ = std::move(*bound_address);
-  return watch_descriptor(std::move(*socket), EPOLLIN);
+  return adopt_socket(*bound_address, std::move(*socket));
+}
+
+Result<void> SocketListener::adopt_socket(const std::string& address, FileDescriptor socket) {
+  address_ = address;
+  return watch_descriptor(std::move(socket), EPOLLIN);
 }
 
 void SocketListener::handle_events(std::uint32_t /*events*/) {

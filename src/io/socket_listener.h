@@ -24,6 +24,9 @@ class SocketListener final : public Listener, private DescriptorWatcher {
 
   /// Replaces the file of a Unix socket on which nothing listens. Blocks to resolve a host name.
   Result<void> start_listening(const std::string& address);
+  /// Continues with `socket`, which listens at `address` already.
+  Result<void> adopt_socket(const std::string& address, FileDescriptor socket);
+  using DescriptorWatcher::get_descriptor;
 
   [[nodiscard]] std::string get_address() const override { return address_; }
 

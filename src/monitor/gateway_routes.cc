@@ -73,6 +73,12 @@ void handle_poll(Leader& leader, const proto::GatewayReport& report, Responder r
   leader.get_gateways().record_role(report.gateway().name(),
                                     responder.get_caller().role == PeerRole::kGateway);
   leader.get_releases().record_gateway(report.gateway().name(), responder.get_caller().version);
+  if (leader.get_gateways().record_crash(report.gateway().name(), report.crash_id())) {
+    EventRecorder& events = leader.get_events();
+    events.record_event(
+        make_audit_entry(events.make_author(responder.get_caller(), report),
+                         {"gateway.crash", report.gateway().name(), "restarted after a crash"}));
+  }
   leader.get_command_relay().add_poll(report, std::move(responder));
 }
 

@@ -35,6 +35,7 @@ enum class Feature : std::uint8_t {
   kFinalLossAcceptance,
   kAwaitedMembers,
   kAttachmentRecords,
+  kKernelDevices,
   kAtomicImport,
   kConditionalCommands,
   kMaintenanceReservations,
@@ -48,6 +49,7 @@ constexpr ClusterVersion get_required_version(Feature feature) {
     case Feature::kFinalLossAcceptance:
     case Feature::kAwaitedMembers:
     case Feature::kAttachmentRecords:
+    case Feature::kKernelDevices:
     case Feature::kAtomicImport:
     case Feature::kConditionalCommands:
     case Feature::kMaintenanceReservations:

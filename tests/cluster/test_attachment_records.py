@@ -118,3 +118,13 @@ def test_repeated_attach_outlasts_two_restarts(start_cluster):
     cluster.stop_processes("gateway-2")
     cluster.start_processes("gateway-2")
     assert wait_until(send_attach, "a final status") == 200
+
+
+def test_crash_of_a_gateway_is_logged_and_a_clean_stop_is_not(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER, gateways=2)
+    cluster.stop_processes("gateway-1")
+    cluster.start_processes("gateway-1")
+    cluster.kill_processes("gateway-2")
+    cluster.start_processes("gateway-2")
+    entries = wait_until(lambda: cluster.query_json("log", "--action", "gateway.crash"), "an entry")
+    assert [entry["target"] for entry in entries] == ["gateway-2"]

@@ -1,8 +1,11 @@
 """The examples of docs/libvirt.md, on hypervisors that are namespaces of this machine."""
 
 import contextlib
+import random
 import shlex
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from dev_cluster import (
@@ -56,18 +59,15 @@ def site(start_cluster, protocol, short_tmp_path, tmp_path):
         yield console, host, lambda: Hypervisor(cluster, short_tmp_path, "host-2", stack)
 
 
-def test_guest_runs_through_gateway_restarts_and_starts_after_a_reboot(site, protocol):
+def test_guest_runs_through_gateway_restarts_and_starts_after_a_reboot(site):
     console, host, _ = site
     assert "serial=kbt-0000000000000001 physical_block_size=4096" in console.path.read_text()
-    is_vhost_user = protocol == "vhost-user"
-    for signal_number in (signal.SIGTERM, signal.SIGKILL if is_vhost_user else signal.SIGTERM):
+    for signal_number in (signal.SIGTERM, signal.SIGKILL):
         host.stop_gateway(signal_number)
         host.start_gateway()
-        # Nothing would resume a guest that had paused.
         console.wait_for_rounds()
-    if is_vhost_user:
-        host.run_script(get_script("Growing a disk"))
-        wait_until(lambda: console.list_rounds()[-1] == 40 * GIB // SECTOR_BYTES, "the disk grows")
+    host.run_script(get_script("Growing a disk"))
+    wait_until(lambda: console.list_rounds()[-1] == 40 * GIB // SECTOR_BYTES, "the disk grows")
 
     host.run_script("virsh destroy vm-1")
     host.stop_gateway(signal.SIGKILL)
@@ -86,3 +86,80 @@ def test_guest_migrates_with_unchanged_xml(site):
     source.run_script(get_script("Live migration", 1).replace("qemu+ssh://host-2/system", uris))
     source.stop_gateway(signal.SIGKILL)
     console.wait_for_rounds()
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("protocol", ["nbd"])
+def test_guest_migrates_and_grows_while_gateways_crash(site):
+    console, source, add_hypervisor = site
+    destination = add_hypervisor()
+    migrate_command = get_script("Live migration", 1).splitlines()[0]
+    migration_count = 0
+    while migration_count < 20:
+        destination.run_script(get_script("Live migration", 0))
+        uris = shlex.join([destination.uri, "tcp://127.0.0.1", "--listen-address", "127.0.0.1"])
+        script = migrate_command.replace("qemu+ssh://host-2/system", uris)
+        with ThreadPoolExecutor() as executor:
+            outcome = executor.submit(source.run_script, f"{script} 2>&1 && echo done || true")
+            time.sleep(random.uniform(0, 2))
+            crashed_host = random.choice([source, destination])
+            crashed_host.stop_gateway(signal.SIGKILL)
+            crashed_host.start_gateway()
+        print(crashed_host.name, outcome.result())
+        if outcome.result().endswith("done\n"):
+            source, destination = destination, source
+            migration_count += 1
+        destination.run_script("kobalt volume detach vm-1")
+        size_bytes = (21 + migration_count) * GIB
+        source.run_script(f"kobalt volume resize vm-1 --size {size_bytes}")
+        console.wait_for_rounds()
+        wait_until(
+            lambda expected=size_bytes: console.list_rounds()[-1] * SECTOR_BYTES == expected,
+            "the disk grows",
+        )
+
+
+def start_idle_domain(host, directory, attributes_to_remove=""):
+    """The domain has no kernel, so only its firmware reads the disk, and only at its start."""
+    output = host.run_script("kobalt volume attach vm-1; kobalt volume info vm-1 --libvirt")
+    (directory / "domain.xml").write_text(f"""
+        <domain type="qemu">
+          <name>vm-1</name>
+          <memory unit="MiB">32</memory>
+          <os><type arch="x86_64" machine="q35">hvm</type></os>
+          <devices>{output[output.index("<disk") :].replace(attributes_to_remove, "")}</devices>
+        </domain>""")
+    host.run_script(f"virsh create {directory}/domain.xml")
+
+
+def get_capacity_bytes(host):
+    return int(host.run_script("virsh domblkinfo vm-1 vda").split()[1])
+
+
+def test_gateway_grows_an_idle_disk_and_resumes_only_what_it_has_paused(
+    start_cluster, short_tmp_path, tmp_path
+):
+    cluster = start_cluster(servers=3, disks=1, monitors=1, partitions=256, gateways=0)
+    cluster.create_volume("vm-1", GIB)
+    with contextlib.ExitStack() as stack:
+        host = Hypervisor(cluster, short_tmp_path, "host-1", stack)
+        start_idle_domain(host, tmp_path)
+        host.run_script("virsh suspend vm-1")
+        host.stop_gateway(signal.SIGKILL)
+        cluster.run_kobalt("volume", "resize", "vm-1", "--size", "2G")
+        host.start_gateway()
+        wait_until(lambda: cluster.query_json("log", "--action", "gateway.crash"), "the log entry")
+        assert host.run_script("virsh domstate vm-1 --reason").strip() == "paused (user)"
+        host.run_script("virsh resume vm-1")
+        wait_until(lambda: get_capacity_bytes(host) == 2 * GIB, "the disk grows after the restart")
+        cluster.run_kobalt("volume", "resize", "vm-1", "--size", "3G")
+        wait_until(lambda: get_capacity_bytes(host) == 3 * GIB, "the disk grows again")
+        assert host.run_script("virsh domstate vm-1").strip() == "running"
+
+        # This guest would see the errors of a closed connection.
+        host.run_script("virsh destroy vm-1; kobalt volume detach vm-1")
+        start_idle_domain(host, tmp_path, 'error_policy="stop" rerror_policy="stop"')
+        cluster.run_kobalt("volume", "resize", "vm-1", "--size", "4G")
+        log_path = cluster.directory / "host-1.log"
+        wait_until(lambda: "keeps the old size" in log_path.read_text(), "the warning")
+        assert get_capacity_bytes(host) == 3 * GIB

@@ -19,6 +19,12 @@ class Export final : private ClientGate {
   /// Saves the state, and listens on the Unix sockets that it implies.
   Result<void> start_serving();
   Result<void> update_tcp_listener();
+  /// See ExportServer.
+  void wait_until_ready(Callback<void> callback) { server_->wait_until_ready(std::move(callback)); }
+  /// Succeeds for a fenced export, whose clients can save nothing. See ExportServer.
+  [[nodiscard]] Result<void> check_unused() const {
+    return is_serving() ? server_->check_unused() : Result<void>();
+  }
   /// Takes all but the clients from `state`, which is of the same session.
   void update_state(proto::LocalExport state);
 

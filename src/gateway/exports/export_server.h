@@ -39,6 +39,12 @@ class ExportServer {
   virtual Result<void> listen_on_tcp(const std::string& address,
                                      std::vector<std::string> export_names) = 0;
 
+  /// Follows listen_on_socket. Completes when a client can open the address. `callback` may destroy
+  /// the server.
+  virtual void wait_until_ready(Callback<void> callback) { callback({}); }
+  /// Fails with kInUse if stop_serving would lose data that this machine's kernel has cached.
+  [[nodiscard]] virtual Result<void> check_unused() const { return {}; }
+
   /// Closes the listeners and the connections. Requests that are running on the volume continue.
   virtual void stop_serving() = 0;
   /// Follows stop_serving. Waits for the writes of the clients that had disconnected by then.
@@ -55,6 +61,8 @@ class ExportServerFactory {
 
   /// Succeeds if a server could listen at `address` now.
   virtual Result<void> check_tcp_address(const std::string& address) = 0;
+  /// Fails if this machine cannot serve `protocol`.
+  virtual Result<void> check_protocol(proto::ExportProtocol /*protocol*/) { return {}; }
   /// `volume` must run no callback after the server is destroyed. `gate` outlives the server.
   virtual std::unique_ptr<ExportServer> create_server(const proto::LocalExport& state,
                                                       Volume& volume, ClientGate& gate) = 0;

@@ -103,6 +103,7 @@ Result<void> ExportTable::validate_attach(const Attach& attach, bool is_resumed)
   Result<void> validity = serving != nullptr && is_resumed && !is_unclaimed
                               ? check_compatible(*serving, request, options_.identity.name())
                               : Result<void>();
+  validity = validity.and_then([&] { return servers_.check_protocol(request.protocol()); });
   const auto present = exports_.find(attach.key);
   const bool is_listening =
       present != exports_.end() &&
@@ -191,8 +192,9 @@ void ExportTable::open_volume_export(Attach attach) {
           return build_volume_export(granted, attach.settings, attach.resumed);
         });
         // After a new attach, only a repetition of this request can have opened the export.
-        attach.callback(state ? serve_export(attach, *state, grant->was_opened() && !attach.volume)
-                              : forward_error(state));
+        finish_attach(attach,
+                      state ? serve_export(attach, *state, grant->was_opened() && !attach.volume)
+                            : forward_error(state));
       });
 }
 
@@ -243,8 +245,8 @@ void ExportTable::open_snapshot_export(Attach attach) {
         // Until the upgrade is finalized, the gateway's copy is the only record.
         const bool is_attached =
             stored || (has_proposal && stored.error().code == ErrorCode::kUnsupported);
-        attach.callback(is_attached ? serve_export(attach, std::move(state), false)
-                                    : forward_error(stored));
+        finish_attach(attach, is_attached ? serve_export(attach, std::move(state), false)
+                                          : forward_error(stored));
       });
 }
 
@@ -294,6 +296,20 @@ Result<proto::ExportInfo> ExportTable::serve_export(Attach& attach, proto::Local
     schedule_tcp_retry();
   }
   return entry->describe_export();
+}
+
+void ExportTable::finish_attach(Attach& attach, Result<proto::ExportInfo> info) {
+  if (!info) {
+    attach.callback(std::move(info));
+    return;
+  }
+  // The server keeps trying, and a restart or a detach must not depend on its success.
+  exports_.at(attach.key)
+      ->wait_until_ready(
+          [is_resumed = attach.request.mode() == proto::ATTACH_RESUME, info = std::move(info),
+           callback = std::move(attach.callback)](const Result<void>& ready) mutable {
+            callback(ready || is_resumed ? std::move(info) : forward_error(ready));
+          });
 }
 
 void ExportTable::schedule_tcp_retry() {

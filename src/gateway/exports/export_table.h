@@ -28,6 +28,11 @@ class ExportTable {
   /// Stops serving an export of this table and detaches it. May be called again after a failure.
   void detach_export(const ExportKey& key, Callback<void> callback);
 
+  /// See Export::check_unused.
+  [[nodiscard]] Result<void> check_unused(const ExportKey& key) const {
+    return has_export(key) ? exports_.at(key)->check_unused() : Result<void>();
+  }
+
   /// Removes the saved state of a snapshot, unless it is exported.
   void discard_saved_export(const ExportKey& key);
 
@@ -70,6 +75,8 @@ class ExportTable {
   [[nodiscard]] std::unique_ptr<Timer> schedule_provisional_export(const Attach& attach);
   void open_snapshot_export(Attach attach);
   Result<proto::ExportInfo> serve_export(Attach& attach, proto::LocalExport state, bool was_opened);
+  /// Passes on a result of serve_export once clients can open the address.
+  void finish_attach(Attach& attach, Result<proto::ExportInfo> info);
   /// Retries the TCP listeners whose address was in use when their export was resumed.
   void schedule_tcp_retry();
   void detach_volume(const ExportKey& key, Callback<void> callback);

@@ -16,6 +16,8 @@ struct GatewayOptions {
   std::string directory;
   /// Has the other sockets. Equal on all hypervisors.
   std::string socket_directory;
+  /// See GatewayReport.
+  std::uint64_t crash_id = 0;
 };
 
 }  // namespace kobalt

@@ -50,7 +50,7 @@ void close_other_descriptors(std::vector<int> kept) {
 /// Returns whether the client has closed the connection, and no NBD request precedes a disconnect.
 bool has_ended(const SuspendedConnection& connection) {
   const int socket = connection.socket.get_number();
-  if (!has_peer_closed(socket)) {
+  if (connection.session.is_listener() || !has_peer_closed(socket)) {
     return false;
   }
   int unread_bytes = 0;
@@ -223,7 +223,11 @@ std::vector<SuspendedConnection> ConnectionHandoff::take_connections(
     const bool is_entitled = get_export_key(previous) == get_export_key(state) &&
                              is_same_session(previous, state) &&
                              previous.record().protocol() == state.record().protocol();
-    (is_entitled ? result : connections_).push_back(std::move(connection));
+    // The listener of another session would keep this one from binding its path.
+    if (is_entitled || !connection.session.is_listener() ||
+        get_export_key(previous) != get_export_key(state)) {
+      (is_entitled ? result : connections_).push_back(std::move(connection));
+    }
   }
   std::ranges::for_each(result, &SuspendedConnection::remove_kept_copy);
   return result;

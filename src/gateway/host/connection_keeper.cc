@@ -64,8 +64,7 @@ void ConnectionKeeper::add_connection(SuspendedConnection& connection) {
                            connection.session,
                            FileDescriptor(::dup(connection.back_end_channel.get_number()))};
   if (!copy.socket.is_open()) {
-    spdlog::warn(
-        "an idle vhost-user connection may not survive a crash: cannot duplicate its socket");
+    spdlog::warn("a socket may not survive a crash: cannot duplicate it");
     return;
   }
   const std::scoped_lock lock(mutex_);
@@ -126,7 +125,8 @@ Result<void> ConnectionKeeper::start_child() {
 
 // A child that has missed a removal would pass on a connection that is in use.
 void ConnectionKeeper::kill_child(const Error& cause) {
-  spdlog::warn("idle vhost-user connections may not survive a crash: {}", cause.message);
+  spdlog::warn("idle vhost-user connections and NBD listeners may not survive a crash: {}",
+               cause.message);
   if (channel_.is_open()) {
     ::kill(child_pid_, SIGKILL);
     ::waitpid(child_pid_, nullptr, 0);

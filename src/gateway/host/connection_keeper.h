@@ -11,8 +11,8 @@
 
 namespace kobalt {
 
-/// Keeps copies of idle connections in a child process, which passes them to the next gateway
-/// if this one crashes. The child starts with the first connection. Thread-safe.
+/// Keeps copies of idle connections and of listeners in a child process, which passes them to the
+/// next gateway if this one crashes. The child starts with the first connection. Thread-safe.
 class ConnectionKeeper {
  public:
   /// The first argument of the child, whose second one is the path for run_child.

@@ -24,6 +24,7 @@ namespace {
 
 constexpr const char* kSnapshotExtension = ".snapshot";
 constexpr const char* kDuplicateMarkName = "duplicate";
+constexpr const char* kRunningMarkName = "running";
 
 std::optional<proto::LocalExport> read_state(const std::filesystem::path& path) {
   const Result<std::string> bytes = read_text_file(path);
@@ -161,6 +162,20 @@ std::vector<proto::LocalExport> LinuxHost::list_snapshot_exports() const {
   }
   return states;
 }
+
+bool LinuxHost::record_start() {
+  const std::filesystem::path path = state_directory_ / kRunningMarkName;
+  if (::access(path.c_str(), F_OK) == 0) {
+    spdlog::warn("the previous process of gateway {} has crashed", identity_.name());
+    return true;
+  }
+  if (const Result<void> saved = write_text_file(path, ""); !saved) {
+    spdlog::error("{}", saved.error().message);
+  }
+  return false;
+}
+
+void LinuxHost::record_exit() { ::unlink((state_directory_ / kRunningMarkName).c_str()); }
 
 bool LinuxHost::is_duplicate() const {
   return ::access((state_directory_ / kDuplicateMarkName).c_str(), F_OK) == 0;

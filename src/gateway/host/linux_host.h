@@ -35,6 +35,10 @@ class LinuxHost final : public GatewayHost {
   [[nodiscard]] bool predates_directory(const proto::ProcessId& process) const override;
   std::uint64_t generate_secret() override;
 
+  /// Returns whether the previous process has called this, but not record_exit.
+  bool record_start();
+  void record_exit();
+
  private:
   Result<void> lock_directory();
   Result<void> open_state_directory();

@@ -10,6 +10,8 @@
 #include <array>
 #include <utility>
 
+#include "protocol/messages/export_address.h"
+
 namespace kobalt {
 namespace {
 
@@ -75,6 +77,7 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
                                  ClientGate& gate)
     : loop_(loop),
       handoff_(resources.handoff),
+      keeper_(resources.keeper),
       receive_buffer_(std::move(receive_buffer)),
       state_(std::move(state)),
       server_(loop, volume, gate, state_.name(), resources.request_memory,
@@ -85,10 +88,20 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
                    auto query = make_output_query(*stream, client);
                    server_.accept_connection(std::move(stream), client, std::move(query));
                    schedule_silence_check();
+                   if (guest_watcher_) {
+                     guest_watcher_->handle_connection(client);
+                   }
                  }),
       silence_timer_(loop) {
+  if (resources.watches_guests) {
+    guest_watcher_.emplace(loop, state_, server_, volume, gate, [this] { keep_listener(); });
+  }
   state_.clear_clients();
   for (SuspendedConnection& connection : handoff_.take_connections(state_)) {
+    if (connection.session.is_listener()) {
+      inherited_listener_ = std::move(connection.socket);
+      continue;
+    }
     auto stream = make_stream(std::move(connection.socket), connection.session.client());
     auto query = make_output_query(*stream, connection.session.client());
     server_.resume_connection(std::move(stream), connection.session, std::move(query));
@@ -97,6 +110,7 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
 }
 
 NbdSocketServer::~NbdSocketServer() {
+  close_listeners();
   if (!is_suspended_) {
     return;
   }
@@ -116,7 +130,7 @@ NbdSocketServer::~NbdSocketServer() {
 }
 
 Result<void> NbdSocketServer::listen_on_socket(const std::string& path) {
-  return listeners_.listen_on_socket(path);
+  return listeners_.listen_on_socket(path, std::move(inherited_listener_));
 }
 
 Result<void> NbdSocketServer::listen_on_tcp(const std::string& address,
@@ -126,7 +140,7 @@ Result<void> NbdSocketServer::listen_on_tcp(const std::string& address,
 }
 
 void NbdSocketServer::stop_serving() {
-  listeners_.close_listeners();
+  close_listeners();
   server_.close_connections();
 }
 
@@ -136,8 +150,25 @@ void NbdSocketServer::wait_for_final_writes(Task completion) {
 
 void NbdSocketServer::suspend_serving() {
   is_suspended_ = true;
-  listeners_.close_listeners();
+  close_listeners();
   server_.suspend_connections();
+}
+
+void NbdSocketServer::keep_listener() {
+  SuspendedConnection listener{
+      listeners_.duplicate_socket(get_export_socket_path(state_.access_token(), state_.record()))};
+  *listener.session.mutable_export_state() = state_;
+  listener.session.set_is_listener(true);
+  keeper_.add_connection(listener);
+  kept_listener_removal_ = std::move(listener.copy_removal_task);
+}
+
+void NbdSocketServer::close_listeners() {
+  guest_watcher_.reset();
+  if (kept_listener_removal_) {
+    std::exchange(kept_listener_removal_, nullptr)();
+  }
+  listeners_.close_listeners();
 }
 
 void NbdSocketServer::schedule_silence_check() {

@@ -2,6 +2,7 @@
 
 #include "gateway/host/server_resources.h"
 #include "gateway/host/socket_listeners.h"
+#include "gateway/libvirt/guest_watcher.h"
 #include "gateway/nbd/nbd_server.h"
 #include "io/socket_stream.h"
 
@@ -27,14 +28,24 @@ class NbdSocketServer final : public ExportServer {
   std::unique_ptr<SocketStream> make_stream(FileDescriptor socket, const proto::ClientId& client);
   /// Closes the connections of vanished clients, periodically while a TCP connection exists.
   void schedule_silence_check();
+  /// Keeps the Unix socket listening after a crash. A QEMU whose connection is refused would try
+  /// again only after 1 s, and then at doubling intervals.
+  void keep_listener();
+  void close_listeners();
 
   LinuxEventLoop& loop_;
   ConnectionHandoff& handoff_;
+  ConnectionKeeper& keeper_;
   Buffer receive_buffer_;
   proto::LocalExport state_;
   nbd::Server server_;
   SocketListeners listeners_;
+  /// Open from the constructor until listen_on_socket.
+  FileDescriptor inherited_listener_;
+  /// Set while the keeper has a copy of the listener.
+  Task kept_listener_removal_;
   Timer silence_timer_;
+  std::optional<libvirt::GuestWatcher> guest_watcher_;
   bool is_suspended_ = false;
 };
 

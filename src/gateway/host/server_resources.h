@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "gateway/block/memory_pool.h"
+#include "gateway/device/device_registry.h"
 #include "gateway/host/connection_keeper.h"
 
 namespace kobalt {
@@ -14,6 +15,9 @@ namespace kobalt {
 struct ServerResources {
   std::optional<gid_t> socket_group;
   ConnectionHandoff handoff;
+  device::DeviceRegistry devices;
+  /// See libvirt::GuestWatcher.
+  bool watches_guests = true;
   ConnectionKeeper keeper{handoff.get_keeper_path()};
   MemoryPool request_memory{768 * kMiB, 256 * kMiB};
   /// Separate, because an idle connection may keep its share for good.

@@ -30,7 +30,14 @@ void limit_tcp_silence(int socket) {
 
 }  // namespace
 
-Result<void> SocketListeners::listen_on_socket(const std::string& path) {
+FileDescriptor SocketListeners::duplicate_socket(const std::string& path) const {
+  const auto found = unix_listeners_.find(path);
+  return FileDescriptor(found != unix_listeners_.end() ? ::dup(found->second.get_descriptor())
+                                                       : -1);
+}
+
+Result<void> SocketListeners::listen_on_socket(const std::string& path,
+                                               FileDescriptor inherited_socket) {
   const auto [entry, is_new] =
       unix_listeners_.try_emplace(path, loop_, [this](FileDescriptor socket) {
         // An unidentified process may be a revoked one.
@@ -43,7 +50,10 @@ Result<void> SocketListeners::listen_on_socket(const std::string& path) {
   if (!is_new) {
     return {};
   }
-  Result<void> result = entry->second.start_listening(std::string(kUnixAddressPrefix) + path);
+  const std::string address = std::string(kUnixAddressPrefix) + path;
+  Result<void> result = inherited_socket.is_open() && ::access(path.c_str(), F_OK) == 0
+                            ? entry->second.adopt_socket(address, std::move(inherited_socket))
+                            : entry->second.start_listening(address);
   if (result && socket_group_ &&
       (::chown(path.c_str(), -1, *socket_group_) != 0 ||
        ::chmod(path.c_str(), S_IRUSR | S_IWUSR | S_IRGRP | S_IWGRP) != 0)) {

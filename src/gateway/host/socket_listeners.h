@@ -21,8 +21,11 @@ class SocketListeners {
   SocketListeners(LinuxEventLoop& loop, std::optional<gid_t> socket_group, AcceptHandler handler)
       : loop_(loop), socket_group_(socket_group), handler_(std::move(handler)) {}
 
-  // See ExportServer.
-  Result<void> listen_on_socket(const std::string& path);
+  /// Returns a duplicate of the socket that listens at `path`, or a closed descriptor.
+  [[nodiscard]] FileDescriptor duplicate_socket(const std::string& path) const;
+
+  // See ExportServer. `inherited_socket`, if open, is an earlier process's listener at `path`.
+  Result<void> listen_on_socket(const std::string& path, FileDescriptor inherited_socket = {});
   Result<void> listen_on_tcp(const std::string& address);
   void close_listeners();
 

@@ -13,6 +13,7 @@ class SocketServerFactory final : public ExportServerFactory {
   SocketServerFactory(LinuxEventLoop& loop, ServerResources& resources);
 
   Result<void> check_tcp_address(const std::string& address) override;
+  Result<void> check_protocol(proto::ExportProtocol protocol) override;
   std::unique_ptr<ExportServer> create_server(const proto::LocalExport& state, Volume& volume,
                                               ClientGate& gate) override;
 

@@ -52,6 +52,7 @@ void Connection::start_handshake() {
 
 void Connection::resume_session(const proto::NbdSession& session) {
   description_.size_bytes = session.size_bytes();
+  is_in_use_ = true;
   features_ = {session.has_structured_replies(), session.has_allocation_context(),
                session.has_thin_context()};
   stream_->send_bytes(to_byte_span(session.output()));
@@ -373,6 +374,7 @@ void Connection::handle_request_header() {
     stream_->set_receive_paused(true);
   } else {
     request_ = *request;
+    is_in_use_ = true;
     state_ = State::kAwaitingMemory;
   }
 }

@@ -102,6 +102,10 @@ class Connection final : private StreamHandler, private RequestSource {
 
   [[nodiscard]] const Stream& get_stream() const { return *stream_; }
   [[nodiscard]] const proto::ClientId& get_client() const { return client_; }
+  /// The size that the handshake has stated.
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return description_.size_bytes; }
+  /// Whether it has carried a request, or was passed on by an earlier gateway.
+  [[nodiscard]] bool is_in_use() const { return is_in_use_; }
   [[nodiscard]] bool is_tcp() const { return !client_.has_process(); }
   [[nodiscard]] bool is_admitted() const { return !handshake_; }
   /// Whether its end is to be reported with ClientGate::record_close.
@@ -182,6 +186,7 @@ class Connection final : private StreamHandler, private RequestSource {
   State state_ = State::kHandshake;
   bool is_suspended_ = false;
   bool has_peer_closed_ = false;
+  bool is_in_use_ = false;
   bool has_disconnected_ = false;
   /// Only after NBD_CMD_DISC: the stream has closed, or the client has stalled.
   bool drops_replies_ = false;

@@ -26,6 +26,10 @@ Result<void> validate_attach(const ChangeDraft& draft, const proto::VolumeRecord
   if (Result<void> validity = check_import_hidden(volume, request.holder()); !validity) {
     return validity;
   }
+  if (request.export_settings().protocol() == proto::PROTOCOL_DEVICE &&
+      !draft.is_enabled(Feature::kKernelDevices)) {
+    return check_enabled(draft, Feature::kKernelDevices, "--protocol device");
+  }
   proto::ExportRecord scratch_record;
   if (Result<void> validity = apply_export_settings(scratch_record, request.export_settings());
       !validity) {

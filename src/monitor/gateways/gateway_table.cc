@@ -1,6 +1,7 @@
 #include "monitor/gateways/gateway_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
@@ -10,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxNameCount = 100'000;
 constexpr std::size_t kMaxVersionBytes = 32;
+constexpr Duration kMinCrashLogInterval = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -30,6 +32,16 @@ Result<void> GatewayTable::record_contact(const proto::GatewayIdentity& gateway,
     entry.version = version.substr(0, kMaxVersionBytes);
   }
   return {};
+}
+
+bool GatewayTable::record_crash(const std::string& name, std::uint64_t crash_id) {
+  Entry& entry = entries_.at(name);
+  if (crash_id == 0 || std::exchange(entry.crash_id, crash_id) == crash_id ||
+      clock_.get_running_time() < entry.next_crash_log_time) {
+    return false;
+  }
+  entry.next_crash_log_time = clock_.get_running_time() + kMinCrashLogInterval;
+  return true;
 }
 
 GatewayTable::Liveness GatewayTable::get_liveness(const proto::GatewayIdentity& gateway) const {

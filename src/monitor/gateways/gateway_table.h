@@ -34,6 +34,10 @@ class GatewayTable {
     return entries_.contains(name) && entries_.at(name).is_unrestricted;
   }
 
+  /// Returns whether to log GatewayReport.crash_id of a gateway whose contact was just recorded. A
+  /// repetition is not logged, and a gateway that keeps crashing only once a minute.
+  bool record_crash(const std::string& name, std::uint64_t crash_id);
+
   [[nodiscard]] Liveness get_liveness(const proto::GatewayIdentity& gateway) const;
   /// Returns the number of running gateways with this name.
   [[nodiscard]] std::size_t count_running(const std::string& name) const;
@@ -48,6 +52,8 @@ class GatewayTable {
   struct Entry {
     std::string version;
     bool is_unrestricted = false;
+    std::uint64_t crash_id = 0;
+    Duration next_crash_log_time{};
     /// By lock id.
     absl::btree_map<std::uint64_t, Duration> contact_times;
   };

@@ -4,10 +4,30 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include <algorithm>
+#include <array>
+
 namespace kobalt {
 namespace {
 
 constexpr std::size_t kMaxRecordBytes = 1024;
+
+struct ProtocolDescription {
+  proto::ExportProtocol protocol;
+  std::string_view name;
+  std::string_view path_extension;
+};
+
+constexpr std::array<ProtocolDescription, 3> kProtocols{{
+    {proto::PROTOCOL_NBD, "nbd", ".sock"},
+    {proto::PROTOCOL_VHOST_USER, "vhost-user", ".blk"},
+    {proto::PROTOCOL_DEVICE, "device", kDeviceLinkExtension},
+}};
+
+ProtocolDescription describe_protocol(proto::ExportProtocol protocol) {
+  const auto* found = std::ranges::find(kProtocols, protocol, &ProtocolDescription::protocol);
+  return found != kProtocols.end() ? *found : ProtocolDescription{protocol, "unknown", ""};
+}
 
 std::string escape_uri_component(std::string_view text) {
   constexpr std::string_view kLiteralPunctuation = "-._~/";
@@ -26,10 +46,19 @@ std::string escape_uri_component(std::string_view text) {
 
 }  // namespace
 
+std::string_view get_protocol_name(proto::ExportProtocol protocol) {
+  return describe_protocol(protocol).name;
+}
+
+std::optional<proto::ExportProtocol> parse_protocol_name(std::string_view name) {
+  const auto* found = std::ranges::find(kProtocols, name, &ProtocolDescription::name);
+  return found != kProtocols.end() ? std::optional(found->protocol) : std::nullopt;
+}
+
 std::string get_export_socket_path(std::uint64_t access_token, const proto::ExportRecord& record) {
-  return fmt::format("{}/{:016x}.{}", record.socket_directory(),
+  return fmt::format("{}/{:016x}{}", record.socket_directory(),
                      record.session_token() != 0 ? record.session_token() : access_token,
-                     record.protocol() == proto::PROTOCOL_NBD ? "sock" : "blk");
+                     describe_protocol(record.protocol()).path_extension);
 }
 
 std::string format_export_address(std::uint64_t access_token, const proto::ExportRecord& record) {
@@ -84,7 +113,7 @@ Result<void> apply_export_settings(proto::ExportRecord& record,
 }
 
 Result<void> check_migration_protocol(proto::ExportProtocol protocol) {
-  if (protocol != proto::PROTOCOL_NBD) {
+  if (protocol == proto::PROTOCOL_VHOST_USER) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "a vhost-user guest cannot migrate; both sides need --protocol nbd");
   }

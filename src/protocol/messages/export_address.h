@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -9,6 +10,13 @@
 #include "protocol/messages/gateway.pb.h"
 
 namespace kobalt {
+
+/// Ends the address of an export with PROTOCOL_DEVICE.
+inline constexpr std::string_view kDeviceLinkExtension = ".dev";
+
+/// The names are those of the command line and the API.
+std::string_view get_protocol_name(proto::ExportProtocol protocol);
+std::optional<proto::ExportProtocol> parse_protocol_name(std::string_view name);
 
 // Guests keep addresses and serial numbers across upgrades, so these formats must never change.
 
