@@ -26,9 +26,17 @@ inline append_row(new_replicas, new_target, pins) {
 }
 
 inline synchronize_target() {
-  choose_set(); select(chosen_id : 0 .. 4);
+  select(chosen_id : 0 .. 4);
   if
-  :: contains(target[epoch], chosen_id) && count(chosen_set) == 2 && is_majority(chosen_set, replicas[epoch]) ->
+  :: contains(target[epoch], chosen_id) ->
+     /* The sources are all replicas but one. */
+     if
+     :: contains(replicas[epoch], 0) -> chosen_set = replicas[epoch] - 1
+     :: contains(replicas[epoch], 1) -> chosen_set = replicas[epoch] - 2
+     :: contains(replicas[epoch], 2) -> chosen_set = replicas[epoch] - 4
+     :: contains(replicas[epoch], 3) -> chosen_set = replicas[epoch] - 8
+     :: contains(replicas[epoch], 4) -> chosen_set = replicas[epoch] - 16
+     fi;
 #ifndef SOURCE_STORES_NO_ROW
      for (index : 0 .. SERVER_COUNT - 1) {
        stored_row[index] = (contains(chosen_set, index) -> epoch : stored_row[index])
@@ -54,6 +62,17 @@ inline recover_row() {
   :: is_quorum(chosen_set, chosen_row) ->
 #endif
      append_row(replicas[chosen_row], target[chosen_row], target[chosen_row] != 0)
+  :: else
+  fi
+}
+
+/* No recovery or commit follows the last row, so states that differ only in these are equivalent. */
+inline discard_unused_history() {
+  if
+  :: epoch + 1 == MAX_ROWS ->
+     for (index : 0 .. MAX_ROWS - 2) { replicas[index] = 0; target[index] = 0 }
+     for (index : 0 .. SERVER_COUNT - 1) { stored_row[index] = 0 }
+     synchronized_set = 0; is_pinned = false
   :: else
   fi
 }
@@ -88,7 +107,7 @@ active proctype run_partition() {
        :: epoch + 1 < MAX_ROWS && target[epoch] != 0 && may_drop -> append_row(replicas[epoch], 0, false)
        :: epoch + 1 < MAX_ROWS && epoch > 0 -> recover_row()
        fi;
-       chosen_set = 0; chosen_id = 0; chosen_row = 0; index = 0;
+       d_step { discard_unused_history(); chosen_set = 0; chosen_id = 0; chosen_row = 0; index = 0 }
        assert(!is_quorum(31 - current_set, epoch))
      }
   od
