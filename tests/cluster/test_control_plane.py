@@ -114,6 +114,9 @@ def test_accepted_loss_restores_service_from_surviving_copy(
     assert cluster.get_status()["health"] == "unavailable"
 
     cluster.accept_loss()
+    # A blank device may be a replacement of the disk that still has the copies.
+    cluster.wait_for_problem("damage delete-abandoned")
+    cluster.delete_abandoned_copies(*wiped_names)
     cluster.wait_until_healthy()
     expected = BLOCK if wiped_count < 3 else bytes(BLOCK_BYTES)
     assert read_range(connect_nbd(cluster.attach_volume("disk")), 0, BLOCK_BYTES) == expected
