@@ -45,3 +45,7 @@ No disk is taken over on a timeout. Another machine needs a clean stop, or `clus
 
 `take_over_disks` with the mutation `identity_takeover_on_timeout`, and `test_disk_with_a_delayed_write_is_not_taken_over`, check the refusal.
 Monitors that have lost their state cannot name the earlier machine, and their recovery needs the disks, so they refuse nobody.
+
+The report of closed disks could wait in the leader's queue behind a commit that needed the vote of that very server, so a move
+after a clean stop was refused. `test_reinstalled_server_keeps_its_rack_unless_it_names_another` failed in 4 of 13 runs
+on a busy machine. The leader now also keeps the report in memory as it arrives, and 18 of 18 runs passed.

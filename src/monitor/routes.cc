@@ -110,6 +110,10 @@ void handle_registration(Leader& leader, proto::RegisterServerRequest request,
 }
 
 void handle_stop(Leader& leader, proto::StopServerRequest request, Responder responder) {
+  // The request may wait behind a commit that needs this server's vote, and so its next process.
+  if (request.are_disks_released()) {
+    leader.get_tracker().record_release(request.server_id(), request.incarnation());
+  }
   RequestRouter::submit_request(
       leader, Scope::kPositions, std::move(request), std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {

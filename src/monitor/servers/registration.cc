@@ -86,10 +86,11 @@ bool may_other_machine_write(const ClusterState& state, const ServerTracker& tra
                              const proto::GetRegistrationRequest& request) {
   const auto server_id = static_cast<ServerId>(request.server_id());
   const proto::ServerRecord& record = state.get_servers().at(server_id);
-  const bool is_released =
-      state.is_enabled(Feature::kAwaitedMembers)
-          ? record.released_incarnation() == state.get_map().servers.at(server_id).incarnation
-          : record.is_stopped_cleanly();
+  const Incarnation incarnation = state.get_map().servers.at(server_id).incarnation;
+  const bool is_released = state.is_enabled(Feature::kAwaitedMembers)
+                               ? record.released_incarnation() == incarnation ||
+                                     tracker.get_view(server_id).released_incarnation == incarnation
+                               : record.is_stopped_cleanly();
   const std::string& opener_address = tracker.get_view(server_id).opener_address;
   return !is_released || (!opener_address.empty() && opener_address != request.address());
 }

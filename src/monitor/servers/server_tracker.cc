@@ -234,6 +234,12 @@ void ServerTracker::record_stop(ServerId server_id) {
   ++outage_revision_;
 }
 
+void ServerTracker::record_release(std::uint32_t server_id, Incarnation incarnation) {
+  if (server_id < views_.size()) {
+    views_[server_id].released_incarnation = incarnation;
+  }
+}
+
 void ServerTracker::record_rollback_check(std::uint32_t server_id) {
   if (server_id < views_.size()) {
     views_[server_id].is_checking_disks = true;

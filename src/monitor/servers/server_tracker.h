@@ -119,6 +119,8 @@ struct ServerView {
   Duration start_deadline{};
   /// The address of the last process that could open the disks since the server registered.
   std::string opener_address;
+  /// The last incarnation that has reported closed disks, which etcd may not have recorded yet.
+  Incarnation released_incarnation = 0;
   /// Another machine was allowed to take its disks over, and the registered one has not started
   /// since.
   bool is_takeover_running = false;
@@ -166,6 +168,7 @@ class ServerTracker {
   /// See ServerView::opener_address.
   void record_opener(std::uint32_t server_id, const std::string& address);
   void record_registration_attempt(std::uint32_t server_id);
+  void record_release(std::uint32_t server_id, Incarnation incarnation);
   void record_rollback_check(std::uint32_t server_id);
 
   /// Counts the servers that have begun to register and have not reported their copies yet.
