@@ -94,3 +94,9 @@ The floor per disk was chosen from the single run with 17 ms, which the later on
 pacer began to tolerate more slow operations, and the client's hedging and windows changed. Which of these raised the
 p99, or whether that run only had a quiet machine, is not known. The next step is to bisect them on dedicated cores,
 and to make the pieces smaller on slow disks.
+
+## Completions of the disk ring
+
+With `IORING_SETUP_COOP_TASKRUN`, the kernel posts a completion only when the submitting thread next enters it. A loop moves between threads, so that
+thread may be busy with another loop. In a test program whose submitter kept running, a direct read of 4 KiB appeared after a median of 4.0 ms, the
+timer tick, and after 22 us without the flag. The flag is gone. What its interrupts cost a busy server was not measured.

@@ -1,9 +1,12 @@
 #include "io/disk_ring.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
+#include <chrono>
+#include <mutex>
 #include <utility>
 
 namespace kobalt {
@@ -12,6 +15,14 @@ namespace {
 constexpr unsigned kSubmissionQueueSize = 256;
 /// Also the limit of concurrent attempts, so that the queue never overflows.
 constexpr unsigned kCompletionQueueSize = 2048;
+constexpr std::chrono::seconds kDrainTimeout(2);
+
+void retain_until_exit(SlotTable<DiskOperation> operations) {
+  static std::mutex mutex;
+  static auto& tables = *new std::deque<SlotTable<DiskOperation>>();
+  const std::scoped_lock lock(mutex);
+  tables.push_back(std::move(operations));
+}
 
 void prepare_entry(io_uring_sqe& entry, const DiskOperation& operation) {
   const int descriptor = operation.file->descriptor.get_number();
@@ -37,17 +48,26 @@ DiskRing::~DiskRing() {
   if (!is_open_) {
     return;
   }
+  const auto deadline = std::chrono::steady_clock::now() + kDrainTimeout;
   while (io_uring_cq_ready(&ring_) + io_uring_sq_ready(&ring_) < attempt_count_) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      spdlog::warn("a disk has not completed its operations within {} s", kDrainTimeout.count());
+      // The kernel may still access their buffers, which therefore must never be reused.
+      retain_until_exit(std::move(operations_));
+      break;
+    }
     io_uring_cqe* completion = nullptr;
-    io_uring_wait_cqe_nr(&ring_, &completion, io_uring_cq_ready(&ring_) + 1);
+    __kernel_timespec timeout{.tv_sec = 0, .tv_nsec = 100'000'000};
+    io_uring_wait_cqes(&ring_, &completion, io_uring_cq_ready(&ring_) + 1, &timeout, nullptr);
   }
   io_uring_queue_exit(&ring_);
 }
 
 Result<void> DiskRing::open_ring() {
-  io_uring_params parameters{
-      .cq_entries = kCompletionQueueSize,
-      .flags = IORING_SETUP_CQSIZE | IORING_SETUP_COOP_TASKRUN | IORING_SETUP_SUBMIT_ALL};
+  // With IORING_SETUP_COOP_TASKRUN, a completion would wait for the next system call of the thread
+  // that submitted it, which may be running another loop by then.
+  io_uring_params parameters{.cq_entries = kCompletionQueueSize,
+                             .flags = IORING_SETUP_CQSIZE | IORING_SETUP_SUBMIT_ALL};
   if (const int result = io_uring_queue_init_params(kSubmissionQueueSize, &ring_, &parameters);
       result < 0) {
     return make_system_error(ErrorCode::kIoError,

@@ -17,7 +17,8 @@ namespace kobalt {
 class DiskRing final : public DescriptorWatcher {
  public:
   using DescriptorWatcher::DescriptorWatcher;
-  /// Waits for the operations in the kernel, which still use their buffers.
+  /// Waits for the operations in the kernel, which still use their buffers. After a timeout,
+  /// it keeps those buffers until the process exits.
   ~DiskRing() override;
 
   Result<void> open_ring();

@@ -33,5 +33,19 @@ TEST(DiskRingTest, HungDisksDoNotStallAnotherDisk) {
   EXPECT_TRUE(run_loop_until(*loop, [&] { return is_flushed; }));
 }
 
+TEST(DiskRingTest, LoopIsDestroyedDespiteAHungOperation) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(::pipe(descriptors.data()), 0);
+  const FileDescriptor write_end(descriptors[1]);
+  auto file = std::make_shared<DiskFile>(DiskFile{FileDescriptor(descriptors[0])});
+  const std::weak_ptr<DiskFile> retained_file = file;
+  auto loop = LinuxEventLoop::create().value();
+  loop->get_disk_ring().value()->start_operation({DiskOperation::Type::kRead, std::move(file), 0,
+                                                  Buffer::allocate(1), [](const Result<void>&) {}});
+  loop->run_once(std::chrono::milliseconds(10));
+  loop.reset();
+  EXPECT_FALSE(retained_file.expired());
+}
+
 }  // namespace
 }  // namespace kobalt
