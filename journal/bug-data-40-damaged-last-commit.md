@@ -69,8 +69,8 @@ marks its copies as unverified, and they skip no member that may hold a write. T
 
 The first draft trusted any holder. One that attached after the loss knows nothing of it, so each disk records a revision of the generation table
 behind a barrier, and only an older attachment counts (mutation `r10_later_holder_verifies`). And a gateway's threads write each other's chunks on their
-own connections, so one connection's positions are incomplete. They now report each other's, at one uncontended lock per acknowledgement, which was not measured.
+own connections, so one connection's positions are incomplete. They now report each other's, through atomic positions, so that an acknowledgement takes no lock.
 
 The position file used to need tmpfs. Without it every crash of a process would now wait, so it is kept anywhere, with the boot id.
 
-A clone's origin has no holder, so reads from it wait. A member that has lost its own copy is not awaited: the write is then on no disk, and nothing shows that it existed.
+A clone's origin has no holder, so reads from it wait.

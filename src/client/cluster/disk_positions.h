@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <vector>
 
 #include "protocol/messages/block_messages.h"
@@ -12,12 +13,29 @@ class DiskPositions {
  public:
   static constexpr Incarnation kRetainedIncarnationCount = 16;
 
-  void record_position(const DiskPosition& position) {
+  /// Returns false if the incarnation's disk has no entry yet. May run beside add_positions_to.
+  [[nodiscard]] bool try_advance_position(const DiskPosition& position) {
     for (DiskPosition& known : positions_) {
       if (known.incarnation == position.incarnation && known.disk_index == position.disk_index) {
-        known.log_position = std::max(known.log_position, position.log_position);
-        return;
+        const std::atomic_ref log_position(known.log_position);
+        log_position.store(std::max(log_position.load(), position.log_position),
+                           std::memory_order_release);
+        return true;
       }
+    }
+    return false;
+  }
+
+  void add_positions_to(DiskPositions& destination) const {
+    for (DiskPosition& known : positions_) {
+      destination.record_position(
+          {known.incarnation, known.disk_index, std::atomic_ref(known.log_position).load()});
+    }
+  }
+
+  void record_position(const DiskPosition& position) {
+    if (try_advance_position(position)) {
+      return;
     }
     std::erase_if(positions_, [&](const DiskPosition& known) {
       return known.incarnation + kRetainedIncarnationCount <= position.incarnation;
@@ -29,7 +47,8 @@ class DiskPositions {
   [[nodiscard]] const std::vector<DiskPosition>& get_positions() const { return positions_; }
 
  private:
-  std::vector<DiskPosition> positions_;
+  /// Mutable because std::atomic_ref needs that even for a load.
+  mutable std::vector<DiskPosition> positions_;
 };
 
 }  // namespace kobalt

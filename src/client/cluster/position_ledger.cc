@@ -6,6 +6,10 @@
 namespace kobalt {
 
 void PositionLedger::record_position(ServerId server_id, const DiskPosition& position) {
+  if (const auto known = positions_.find(server_id);
+      known != positions_.end() && known->second.try_advance_position(position)) {
+    return;
+  }
   const std::scoped_lock lock(mutex_);
   positions_[server_id].record_position(position);
 }
@@ -28,9 +32,7 @@ proto::ReportDiskPositionsRequest PositionLedger::build_report(const List& ledge
   for (const auto& ledger : ledgers) {
     const std::scoped_lock lock(ledger->mutex_);
     if (const DiskPositions* positions = find_value(ledger->positions_, server_id)) {
-      for (const DiskPosition& position : positions->get_positions()) {
-        highest_positions.record_position(position);
-      }
+      positions->add_positions_to(highest_positions);
     }
     for (const auto& [volume_id, generation] : ledger->attachments_) {
       auto& held = *request.add_held_volumes();

@@ -14,12 +14,13 @@
 namespace kobalt {
 
 /// Rule R10: the attachments of one Client, and the log positions that servers acknowledged to it.
-/// Thread-safe, because the members of a ClientGroup write each other's volumes, and so report each
-/// other's positions.
+/// Only that Client changes it. Any thread may call build_report, because the members of a
+/// ClientGroup write each other's volumes, and so report each other's positions.
 class PositionLedger {
  public:
   using List = std::vector<std::shared_ptr<const PositionLedger>>;
 
+  /// Takes no lock, except for the first position of a disk in an incarnation.
   void record_position(ServerId server_id, const DiskPosition& position);
   void add_attachment(VolumeId volume_id, Generation generation);
   void remove_attachment(VolumeId volume_id, Generation generation);
