@@ -11,6 +11,7 @@
 #include "deploy/disk_check.h"
 #include "deploy/etcd_membership.h"
 #include "deploy/invitation.h"
+#include "deploy/service_access.h"
 #include "io/socket_address.h"
 #include "protocol/messages/monitor_methods.h"
 
@@ -156,6 +157,11 @@ class Joiner {
     }
     Result<void> checked = check_disks(loop_, options_.disk_paths, invitation_.config.cluster_id,
                                        static_cast<ServerId>(options_.server_id));
+    for (const std::string& path : options_.disk_paths) {
+      if (checked && ServiceDirectory(config_path_).is_managed_by_systemd()) {
+        checked = check_service_access(path);
+      }
+    }
     for (const std::string& argument : arguments) {
       checked = checked.and_then([&] {
         return ServiceDirectory(config_path_)

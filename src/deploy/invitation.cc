@@ -92,6 +92,10 @@ Result<Invitation> load_invitation(const std::filesystem::path& path) {
     if (!role || !config || !std::ranges::all_of(files, is_plain_file_name)) {
       return malformed;
     }
+    if (const auto file = files.find(get_credential_file_name(*role));
+        file == files.end() || !parse_credential(file->second)) {
+      return malformed;
+    }
     return Invitation{
         *role,
         replace_local_settings(*config, *role == PeerRole::kGateway ? config->gateway_name : ""),

@@ -381,6 +381,17 @@ def test_join_refuses_disk_or_machine_of_another_cluster(deployment, start_clust
     assert "already belongs to a cluster" in process.stderr
 
 
+@pytest.mark.parametrize("files", [{}, {"client.key": "truncated"}])
+def test_join_refuses_an_invitation_without_its_credential(deployment, files):
+    deployment.initialize_cluster(1)
+    path = deployment.directory / "client.invitation"
+    deployment.run_kobalt("admin", "cluster", "invite", "client", path)
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"files": files}))
+    process = deployment.run_kobalt("client", "cluster", "join", path, check=False)
+    assert "is not a complete output" in process.stderr
+    assert not (deployment.directory / "client/kobalt.toml").exists()
+
+
 def test_join_refuses_a_label_that_the_server_could_not_register(deployment):
     deployment.initialize_cluster(monitor_count=1)
     create_disk(deployment.directory / "disk-1")
