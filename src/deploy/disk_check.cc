@@ -4,6 +4,7 @@
 #include <blkid.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -183,6 +184,10 @@ Result<DeviceSignatures> find_device_signatures(const std::string& path) {
   for (int count = 2; count <= kSearchAttemptCount && !signatures; ++count) {
     std::this_thread::sleep_for(kSearchRetryDelay);
     signatures = search_once(path, count == kSearchAttemptCount ? kMaxUnreadableBlockCount : 0);
+  }
+  if (struct stat status{};
+      signatures && ::stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
+    signatures->file_id = status.st_ino;
   }
   return signatures;
 }

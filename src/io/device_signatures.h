@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 namespace kobalt {
@@ -11,6 +12,8 @@ struct DeviceSignatures {
   std::string in_header;
   /// On a disk of format version 1 this may belong to a guest.
   std::string anywhere;
+  /// The inode number if the device is a regular file, and otherwise 0.
+  std::uint64_t file_id = 0;
 };
 
 }  // namespace kobalt

@@ -268,6 +268,23 @@ def test_server_that_is_stopped_during_its_recovery_moves(start_cluster, tmp_pat
         cluster.wait_until_healthy()
 
 
+def test_truncated_file_is_not_formatted_at_a_smaller_size(start_cluster, start_load):
+    cluster = start_cluster(servers=4, disk_size="128M", partitions=16, rebuild_delay="3s")
+    load = start_load(cluster.create_and_attach_volume(VOLUME_BYTES))
+    path = cluster.get_disk_paths("server-1")[0]
+    format_count = count_formats(cluster)
+    cluster.pause_processes("server-1")
+    os.truncate(path, 0)
+    os.truncate(path, 64 * MIB)
+    cluster.resume_processes("server-1")
+    cluster.wait_for_problem("the file was truncated")
+    assert count_formats(cluster) == format_count
+
+    os.truncate(path, 128 * MIB)
+    wait_for_disk_state(cluster, path, "up")
+    load.finish_and_verify()
+
+
 def test_repartitioned_disk_with_old_label_is_left_unchanged(start_cluster):
     cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=16)
     (path,) = cluster.get_disk_paths("server-3")

@@ -190,6 +190,9 @@ class Disk {
   std::uint64_t size_bytes_ = 0;
   /// The device's size when maintain_store last acted.
   std::uint64_t maintained_size_bytes_ = 0;
+  /// DeviceSignatures::file_id and the size when the store was last opened.
+  std::uint64_t used_file_id_ = 0;
+  std::uint64_t used_size_bytes_ = 0;
   /// What the last attempt to open the disk found.
   DiskLabel label_;
   Result<DeviceSignatures> signatures_;

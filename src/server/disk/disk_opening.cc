@@ -139,6 +139,13 @@ void Disk::check_ownership(const Result<void>& label_read) {
   if (const std::string& signature = is_blank ? signatures_->anywhere : signatures_->in_header;
       !signature.empty()) {
     abort_opening(DiskStatus::kOffline, {ErrorCode::kFailedPrecondition, "it holds " + signature});
+  } else if (is_blank && used_file_id_ != 0 && signatures_->file_id == used_file_id_ &&
+             size_bytes_ < used_size_bytes_) {
+    // Writes that followed the truncation have extended it again, to an arbitrary size.
+    abort_opening(DiskStatus::kOffline,
+                  {ErrorCode::kFailedPrecondition,
+                   fmt::format("the file was truncated from {} to {} bytes; restore its size",
+                               used_size_bytes_, size_bytes_)});
   } else if (is_blank) {
     handle_unusable(DiskStatus::kBlank, label_read.error(), false);
   } else if (!label_read) {
@@ -303,6 +310,8 @@ void Disk::activate_store(const Result<void>& result) {
     return;
   }
   check_position_file();
+  used_file_id_ = signatures_ ? signatures_->file_id : 0;
+  used_size_bytes_ = size_bytes_;
   status_ = DiskStatus::kOpen;
   status_time_ = context_.loop.get_time();
   is_store_active_ = true;
