@@ -18,7 +18,16 @@ Two more paths ended the wait:
 
 A move between A's own disks already refused such a partition.
 
-**Cost.** A torn write looks the same, so its chunk waits for `server remove --confirm-data-loss` if B is dead. B's other partitions are rebuilt.
+**B's disk fails or is wiped.** The first fix took B's answer "I have lost my copy" as final, so the write still reverted silently.
 
-**Tests.** `test_awaited_members.py`, the scenarios `await_*` with the mutations `r9_count_dropped_writes` and `r10_offline_copy_counts_as_lost`, and
-`spec/awaited_members.pml` (57,025 states). The earlier cluster test had three servers, so nobody could be replaced.
+| Option | Result |
+|---|---|
+| A stores the dropped blocks as unknown | Rejected by argument. A power cut that tears an unacknowledged write and kills one disk would destroy the old content. |
+| A keeps waiting for B | Too weak alone: B refills from A and C, and then answers with their old content (defect `refill_from_waiting_copy`). |
+| A keeps waiting, and a lost copy is not refilled from one that waits | Chosen. The operator runs `disk remove` if the disk is absent, and otherwise `accept-loss`. |
+
+**Cost.** A torn write looks the same, so its chunk waits for `server remove --confirm-data-loss` if B is dead. B's other partitions are rebuilt.
+A failed disk beside a power cut now needs a command too: 12 of 200 seeds of `random` did not converge until the simulated operator replaced that disk.
+
+**Tests.** `test_awaited_members.py`, the scenarios `await_*` with the mutations `r9_count_dropped_writes`, `r10_offline_copy_counts_as_lost` and
+`r10_refill_from_awaiting_*`, and `spec/awaited_members.pml`. The earlier cluster test had three servers, so nobody could be replaced.

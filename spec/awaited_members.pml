@@ -1,7 +1,8 @@
 /* Rules R9 and R10 for one write, which replicas A and B acknowledge and C misses. A may lose it
- * with its last commit, and a move may replace A or B with D. No operator gives up a member. */
+ * with its last commit, and a move may replace A or B with D. B may lose its copy. No operator gives
+ * up a member. */
 mtype = { none, restart_skips, mark_is_volatile, offline_counts_as_lost, move_counts_dropped_write,
-          later_holder_verifies };
+          later_holder_verifies, lost_copy_ends_wait, refill_from_waiting_copy };
 
 #define A 0
 #define B 1
@@ -9,13 +10,13 @@ mtype = { none, restart_skips, mark_is_volatile, offline_counts_as_lost, move_co
 #define D 3
 #define is_member(server) (server != outside_server || leaving_server != outside_server)
 #define is_replica(server) (server != outside_server)
-#define is_reachable(server) (!is_down[server] && !is_offline[server])
+#define is_reachable(server) (!is_down[server] && !is_offline[server] && !is_lost[server])
 #define is_waiting (has_dropped_write || is_unverified)
 #define is_voter(server) (is_reachable(server) && (server != A || !is_waiting))
 #define is_move_source(server) (is_replica(server) && (is_voter(server) || \
     (DEFECT == move_counts_dropped_write && is_reachable(server) && !is_unverified)))
 
-bool has_write[4], is_down[4], is_offline[4], is_synchronized[4];
+bool has_write[4], is_down[4], is_offline[4], is_lost[4], is_synchronized[4];
 /* The members from which A has merged since its start and the last change of the row. */
 bool has_answered[4];
 bool has_dropped_write, is_unverified;
@@ -29,7 +30,11 @@ byte leaving_server = D;
 inline forget_answers() { has_answered[B] = false; has_answered[C] = false; has_answered[D] = false }
 inline choose_server(server) { if :: server = A :: server = B :: server = C :: server = D fi }
 #define is_settled(server) (has_answered[server] || !is_member(server) || \
+    (DEFECT == lost_copy_ends_wait && is_lost[server]) || \
     (DEFECT == offline_counts_as_lost && is_offline[server] && !is_down[server]))
+#define can_refill_from(server) (!is_member(server) || (is_reachable(server) && \
+    (server != A || !is_waiting || DEFECT == refill_from_waiting_copy)))
+#define supplies_write(server) (is_member(server) && has_write[server])
 
 active proctype run_cluster() {
   byte first, second, target;
@@ -39,6 +44,10 @@ active proctype run_cluster() {
       if
       :: choose_server(first); is_down[first] = !is_down[first]
       :: is_offline[B] = !is_offline[B]
+      :: is_lost[B] = true; has_write[B] = false; is_synchronized[B] = false
+      :: is_lost[B] && can_refill_from(A) && can_refill_from(C) && can_refill_from(D) ->
+         is_lost[B] = false;
+         has_write[B] = supplies_write(A) || supplies_write(C) || supplies_write(D)
       :: is_writer_attached = false
       /* A's process restarts. */
       :: forget_answers();

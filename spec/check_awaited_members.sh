@@ -7,7 +7,7 @@ mkdir -p build/spec/awaited-members
 cp spec/awaited_members.pml build/spec/awaited-members
 cd build/spec/awaited-members
 for defect in none restart_skips mark_is_volatile offline_counts_as_lost \
-  move_counts_dropped_write later_holder_verifies; do
+  move_counts_dropped_write later_holder_verifies lost_copy_ends_wait refill_from_waiting_copy; do
   spin -a -DDEFECT="$defect" awaited_members.pml
   gcc -w -DSAFETY -DNOREDUCE -o pan pan.c
   ./pan -b -m1000000 >pan.log

@@ -12,14 +12,16 @@ std::uint8_t get_bit(std::size_t member_index) { return 1U << member_index; }
 
 bool is_merged(MergeOutcome outcome) {
   return outcome == MergeOutcome::kMergedFromVoter ||
-         outcome == MergeOutcome::kMergedFromRecovering;
+         outcome == MergeOutcome::kMergedFromRecovering ||
+         outcome == MergeOutcome::kMergedFromAwaiting;
 }
 
 }  // namespace
 
 bool satisfies_recovery(RecoveryState recovery, MergeOutcome outcome) {
   if (recovery == RecoveryState::kDiskFailed && !is_mutated("r10_failed_disk_skips")) {
-    return is_merged(outcome);
+    // Otherwise this copy would end that member's wait, with the member's own older content.
+    return is_merged(outcome) && outcome != MergeOutcome::kMergedFromAwaiting;
   }
   const bool may_skip =
       recovery != RecoveryState::kUnverified || is_mutated("r10_unverified_skips");

@@ -23,10 +23,12 @@ enum class MergeOutcome : std::uint8_t {
   /// Everything was merged, from a member that was not recovering.
   kMergedFromVoter,
   kMergedFromRecovering,
-  /// The member may hold a write that it cannot supply now: it is unreachable, its disk is offline,
+  /// The member may lack an acknowledged write, and waits for the other members.
+  kMergedFromAwaiting,
+  /// The member may hold a write that it cannot supply now: it is unreachable, it lacks its copy,
   /// it holds a needed block only as unknown, or it holds more than the own disk has room for.
   kSourceUnusable,
-  /// The member has lost its copy, or an operator has given it up.
+  /// An operator has given up the member or its disk.
   kSourceLost,
   /// Any other error.
   kInterrupted,

@@ -31,6 +31,7 @@ struct ReplicaContext {
   std::function<void()> request_incarnation;
   /// See DiskSet::has_offline_disk.
   std::function<bool()> has_offline_disk;
+  std::function<bool()> are_absent_disks_given_up;
   /// Set when the process is about to exit.
   bool is_stopping = false;
   HolderReports holder_reports{};

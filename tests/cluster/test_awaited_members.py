@@ -7,6 +7,7 @@ from pathlib import Path
 import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
+from disk_steps import list_disks
 from test_last_commit import DISK_BYTES, damage_last_write, lose_last_commit
 from verified_load import (
     NEW_BLOCK,
@@ -19,6 +20,7 @@ from verified_load import (
 )
 
 SETTINGS = {"disks": 1, "disk_size": DISK_BYTES, "partitions": 16}
+WAIT_KINDS = ("awaited", "lost_copy")
 
 
 def delete_position_files(cluster):
@@ -31,20 +33,20 @@ def wait_for_give_up_command(cluster):
 
     def list_texts():
         findings = cluster.get_status()["findings"]
-        return [finding["text"] for finding in findings if finding["kind"] == "awaited"]
+        return [finding["text"] for finding in findings if finding["kind"] in WAIT_KINDS]
 
     wait_until(lambda: len(list_texts()) == 1, "the status names one awaited member")
     return list_texts()[0].split("`")[1].split()[1:]
 
 
-def check_read_waits_until(uri, end_wait):
+def check_read_waits_until(uri, end_wait, expected_block=NEW_BLOCK):
     handle = wait_for_export(uri)
     block = bytearray(BLOCK_BYTES)
     cookie = handle.aio_pread(block, 0)
     assert not is_completed(handle, cookie, 2 * STALL_SECONDS)
     end_wait()
     assert is_completed(handle, cookie, TIMEOUT_SECONDS)
-    assert block == NEW_BLOCK
+    assert block == expected_block
 
 
 def write_replicated_block(cluster):
@@ -101,6 +103,24 @@ def test_dropped_write_that_its_holder_cannot_read_fails_instead_of_reverting(st
         read_range(handle, 0, BLOCK_BYTES)
     write_range(handle, 0, NEW_BLOCK)
     assert read_range(handle, 0, BLOCK_BYTES) == NEW_BLOCK
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("server_count", [3, 5])
+def test_only_an_operator_gives_up_a_holder_whose_disk_was_wiped(start_cluster, server_count):
+    cluster = start_cluster(servers=server_count, **SETTINGS)
+    uri, holder = drop_acknowledged_write(cluster)
+    (path,) = cluster.get_disk_paths(holder)
+    path.write_bytes(bytes(path.stat().st_size))
+    cluster.try_start_processes(holder, "--timeout=1s")
+    wait_until(lambda: cluster.list_servers()[holder]["incarnation"] > 1, "the holder registers")
+
+    def give_up_write():
+        cluster.run_kobalt(*wait_for_give_up_command(cluster))
+
+    check_read_waits_until(uri, give_up_write, OLD_BLOCK)
+    wait_until(lambda: path not in list_disks(cluster), "the disk is removed")
+    cluster.run_kobalt("disk", "add", path, "--server", holder[-1])
     cluster.wait_until_healthy()
 
 

@@ -3,8 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
+
+#include "protocol/messages/disk_methods.h"
 
 namespace kobalt {
+
+bool has_finding(const proto::ClusterStatus& status, std::string_view kind) {
+  return std::ranges::count(status.findings(), kind, &proto::Finding::kind) > 0;
+}
 
 bool is_awaited(const proto::ClusterStatus& status, const std::string& subject) {
   return std::ranges::any_of(status.findings(), [&](const proto::Finding& finding) {
@@ -25,9 +32,6 @@ void give_up_server(Simulation& simulation, const ServerNode& server) {
 void DeadServerOperator::poll_status() {
   event_id_ =
       simulation_.scheduler.schedule_event(std::chrono::seconds(5), [this] { poll_status(); });
-  if (std::ranges::none_of(simulation_.cluster.get_servers(), &Node::is_retired)) {
-    return;
-  }
   simulation_.cluster.get_operator().send_request(
       kGetStatus, {}, lifetime_.guard([this](const Result<proto::ClusterStatus>& status) {
         for (const ServerNode& server : simulation_.cluster.get_servers()) {
@@ -35,6 +39,71 @@ void DeadServerOperator::poll_status() {
               is_awaited(*status, fmt::format("server {}", server.get_server_id()))) {
             give_up_server(simulation_, server);
           }
+        }
+        if (status) {
+          give_up_failed_disks(*status);
+          accept_lost_copies(*status);
+        }
+      }));
+}
+
+void DeadServerOperator::give_up_failed_disks(const proto::ClusterStatus& status) {
+  if (!has_finding(status, "awaited") && removed_disks_.empty()) {
+    return;
+  }
+  simulation_.cluster.get_operator().send_request(
+      kListDisks, {}, lifetime_.guard([this, status](const Result<proto::ListDisksReply>& reply) {
+        if (!reply) {
+          return;
+        }
+        add_removed_disks(*reply);
+        for (const proto::ListedDisk& disk : reply->disks()) {
+          if (disk.report().condition() == proto::DISK_FAILED &&
+              is_awaited(status, fmt::format("disk {:016x}", disk.report().disk_id()))) {
+            spdlog::info("the operator gives up disk {:016x}", disk.report().disk_id());
+            removed_disks_.try_emplace({disk.server_id(), disk.report().path()});
+            proto::SetDiskGoalRequest request;
+            request.set_disk_id(disk.report().disk_id());
+            request.set_goal(proto::DISK_GOAL_REMOVE);
+            request.set_is_data_loss_confirmed(true);
+            simulation_.cluster.get_operator().send_request(kSetDiskGoal, request,
+                                                            [](const auto& /*reply*/) {});
+          }
+        }
+      }));
+}
+
+void DeadServerOperator::add_removed_disks(const proto::ListDisksReply& listing) {
+  for (const proto::ListedDisk& disk : listing.disks()) {
+    if (disk.report().condition() == proto::DISK_UP) {
+      removed_disks_.erase({disk.server_id(), disk.report().path()});
+    }
+  }
+  for (auto& [location, channel] : removed_disks_) {
+    proto::AddDiskRequest request;
+    request.set_server_id(location.first);
+    request.set_path(location.second);
+    channel = simulation_.cluster.get_operator().open_channel(
+        simulation_.cluster.get_server(location.first).get_address());
+    channel->call_method(kAddDisk, request, std::chrono::seconds(4), [](const auto& /*reply*/) {});
+  }
+}
+
+void DeadServerOperator::accept_lost_copies(const proto::ClusterStatus& status) {
+  // A wait that lasts for less than one poll needs no operator.
+  if (!std::exchange(was_copy_lost_, has_finding(status, "lost_copy")) || !was_copy_lost_) {
+    return;
+  }
+  proto::AcceptLossRequest dry_run;
+  dry_run.set_is_dry_run(true);
+  simulation_.cluster.get_operator().send_request(
+      kAcceptLoss, dry_run, lifetime_.guard([this](const Result<proto::AcceptLossReply>& plan) {
+        if (plan) {
+          spdlog::info("the operator accepts the loss of the awaited copies");
+          proto::AcceptLossRequest request;
+          request.set_outage_token(plan->outage_token());
+          simulation_.cluster.get_operator().send_request(kAcceptLoss, request,
+                                                          [](const auto& /*reply*/) {});
         }
       }));
 }

@@ -1,11 +1,17 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <string>
+#include <utility>
 
 #include "base/lifetime.h"
+#include "protocol/messages/disk_methods.h"
 #include "simulation/simulation.h"
 
 namespace kobalt {
+
+bool has_finding(const proto::ClusterStatus& status, std::string_view kind);
 
 /// Returns whether the status names `subject`, such as "server 3", as awaited (rule R10).
 bool is_awaited(const proto::ClusterStatus& status, const std::string& subject);
@@ -13,7 +19,7 @@ bool is_awaited(const proto::ClusterStatus& status, const std::string& subject);
 /// Sends what `kobalt server remove --confirm-data-loss` does, and does not wait.
 void give_up_server(Simulation& simulation, const ServerNode& server);
 
-/// While it exists, gives up each destroyed server that the status names as awaited.
+/// While it exists, gives up each destroyed server, failed disk and lost copy that is awaited.
 class DeadServerOperator {
  public:
   explicit DeadServerOperator(Simulation& simulation) : simulation_(simulation) { poll_status(); }
@@ -23,9 +29,16 @@ class DeadServerOperator {
 
  private:
   void poll_status();
+  void give_up_failed_disks(const proto::ClusterStatus& status);
+  /// Adds each such disk again once it is removed, as the replacement of a failed one.
+  void add_removed_disks(const proto::ListDisksReply& listing);
+  void accept_lost_copies(const proto::ClusterStatus& status);
 
   Simulation& simulation_;
   Scheduler::EventId event_id_ = 0;
+  /// By server id and path.
+  std::map<std::pair<ServerId, std::string>, std::unique_ptr<RpcChannel>> removed_disks_;
+  bool was_copy_lost_ = false;
   Lifetime lifetime_;
 };
 

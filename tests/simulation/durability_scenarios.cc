@@ -121,15 +121,16 @@ void roll_back_replica(Simulation& simulation, absl::FunctionRef<void(ServerNode
   stale->start_process();
 }
 
-/// No copy is unverified, so only the rollback check keeps a disk that rolled back from voting.
-Parameters generate_trusting_parameters(Scheduler& scheduler) {
+/// With `trusts_flushes`, only the rollback check keeps a disk that rolled back from voting.
+Parameters generate_rollback_parameters(Scheduler& scheduler, bool trusts_flushes) {
   Parameters parameters = generate_one_partition_parameters(scheduler, kReplicaCount);
-  parameters.server.trusts_flushes = true;
+  parameters.server.trusts_flushes = trusts_flushes;
   return parameters;
 }
 
+template <bool kTrustsFlushes>
 void roll_back_behind_heartbeats(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_trusting_parameters(scheduler));
+  Simulation simulation(scheduler, generate_rollback_parameters(scheduler, kTrustsFlushes));
   roll_back_replica(simulation, [&](ServerNode& /*server*/) {
     simulation.workload.cover_volumes(OperationKind::kWrite);
     std::ranges::for_each(simulation.workload.get_clients(), &Node::crash_process);
@@ -144,8 +145,9 @@ void roll_back_behind_heartbeats(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+template <bool kTrustsFlushes>
 void roll_back_behind_client(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_trusting_parameters(scheduler));
+  Simulation simulation(scheduler, generate_rollback_parameters(scheduler, kTrustsFlushes));
   roll_back_replica(simulation, [&](ServerNode& server) {
     set_separated_from_monitors(simulation, server, true);
     simulation.workload.cover_volumes(OperationKind::kWrite);
@@ -230,9 +232,9 @@ void fill_file_systems(Scheduler& scheduler) {
 }
 
 /// Nobody can detect this rollback, so the restarted replica must merge from the others to vote.
-template <bool kIsDiskLate>
+template <bool kIsDiskLate, bool kTrustsFlushes = true>
 void roll_back_undetectably(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_trusting_parameters(scheduler));
+  Simulation simulation(scheduler, generate_rollback_parameters(scheduler, kTrustsFlushes));
   simulation.workload.cover_volumes(OperationKind::kWrite);
   const auto [holder, rolled_back, stale] = shuffle_replicas(simulation);
   if (simulation.random.generate_bool(0.5)) {
@@ -380,14 +382,18 @@ std::vector<Scenario> list_durability_scenarios() {
           {"start_wiped_replica_with_stale_one", start_wiped_replica_with_stale_one},
           {"wipe_both_holders", wipe_both_holders},
           {"wipe_both_holders_of_five_servers", wipe_both_holders_of_five_servers},
-          {"roll_back_behind_heartbeats", roll_back_behind_heartbeats},
-          {"roll_back_behind_client", roll_back_behind_client},
+          {"roll_back_behind_heartbeats", roll_back_behind_heartbeats<true>},
+          {"roll_back_unverified_behind_heartbeats", roll_back_behind_heartbeats<false>},
+          {"roll_back_behind_client", roll_back_behind_client<true>},
+          {"roll_back_unverified_behind_client", roll_back_behind_client<false>},
           {"roll_back_every_replica", roll_back_every_replica},
           {"roll_back_within_failure_timeout", roll_back_within_failure_timeout},
           {"start_every_server_before_its_disk", start_every_server_before_its_disk},
           {"fill_file_systems", fill_file_systems},
           {"roll_back_undetectably", roll_back_undetectably<false>},
           {"roll_back_late_disk_undetectably", roll_back_undetectably<true>},
+          {"roll_back_unverified_undetectably", roll_back_undetectably<false, false>},
+          {"roll_back_unverified_late_disk", roll_back_undetectably<true, false>},
           {"cut_all_power_under_hot_writes", cut_all_power_under_hot_writes},
           {"use_large_offsets", use_large_offsets},
           {"corrupt_one_replica", corrupt_one_replica},

@@ -311,6 +311,65 @@ void await_last_holder(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// Requires that a read of the lost write waits until an operator has followed a finding of `kind`.
+void require_wait_for_operator(Simulation& simulation, std::string_view kind) {
+  const Duration rebuild_delay = simulation.environment.parameters.monitor.rebuild_delay;
+  simulation.scheduler.run_for(simulation.random.generate_duration(1s, 2 * rebuild_delay));
+  move_attachment(simulation);
+  enqueue_block_operation(simulation, OperationKind::kRead);
+  require_stall(simulation, 5 * rebuild_delay + 10s);
+  require_condition(
+      has_finding(simulation.cluster.get_operator().execute_request(kGetStatus), kind),
+      "the status names the command that ends the wait");
+  // The operator gives the write up, so only blocks that are written again can be checked.
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::crash_process);
+  DeadServerOperator dead_server_operator(simulation);
+  simulation.cluster.wait_until_healthy();
+  simulation.remove_faults();
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  simulation.require_convergence();
+}
+
+template <CommitLoss kLoss>
+void await_wiped_holder(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_waiting_parameters(scheduler, kLoss));
+  const auto [damaged, holder, stale] = lose_acknowledged_write(simulation, kLoss);
+  restart_without(simulation, *holder, *damaged);
+  holder->wipe_disks();
+  holder->start_process();
+  require_wait_for_operator(simulation, "awaited");
+}
+
+/// Both holders lose the write. The one whose machine keeps running knows that, and must not end
+/// the other's wait by refilling its copy from it.
+void await_refilling_holder(Scheduler& scheduler) {
+  Simulation simulation(scheduler,
+                        generate_waiting_parameters(scheduler, CommitLoss::kWholeCommits));
+  const auto [restarted, crashed, stale] = write_to_every_replica(simulation);
+  stale->crash_process();
+  std::vector<std::pair<SimulatedDisk*, SimulatedDisk::Image>> images;
+  for (ServerNode* holder : {restarted, crashed}) {
+    set_separated_from_monitors(simulation, *holder, true);
+    SimulatedDisk& disk = holder->get_disks().front();
+    images.emplace_back(&disk, disk.take_snapshot());
+  }
+  enqueue_block_operation(simulation, OperationKind::kWrite);
+  simulation.workload.wait_until_idle();
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
+  restarted->lose_power();
+  crashed->crash_process();
+  for (auto& [disk, image] : images) {
+    disk->restore_snapshot(std::move(image));
+  }
+  for (ServerNode* server : {restarted, crashed, stale}) {
+    simulation.environment.network.reset_connections(server->get_host());
+    server->start_process();
+  }
+  simulation.environment.network.unblock_all_links();
+  simulation.workload.remove_faults();
+  require_wait_for_operator(simulation, "lost_copy");
+}
+
 /// A holder that outlives a power cut of all servers needs no operator, although one stays dead.
 void verify_volume_through_its_holder(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
@@ -358,6 +417,9 @@ std::vector<Scenario> list_lost_commit_scenarios() {
       {"await_disk_with_dropped_write", await_last_holder<CommitLoss::kData, true>},
       {"await_server_with_lost_commit", await_last_holder<CommitLoss::kWholeCommits, false>},
       {"await_disk_with_lost_commit", await_last_holder<CommitLoss::kWholeCommits, true>},
+      {"await_wiped_holder_of_dropped_write", await_wiped_holder<CommitLoss::kData>},
+      {"await_wiped_holder_of_lost_commit", await_wiped_holder<CommitLoss::kWholeCommits>},
+      {"await_refilling_holder", await_refilling_holder},
       {"verify_volume_through_its_holder", verify_volume_through_its_holder},
       {"give_up_server_after_power_cut", give_up_server_after_power_cut},
       {"lose_last_commit_of_replicated_write", lose_last_commit_of_replicated_write},

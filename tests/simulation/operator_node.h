@@ -25,6 +25,10 @@ class OperatorNode final : public Node {
     channel_->call_method(method, request, kTimeout, std::move(callback));
   }
 
+  [[nodiscard]] std::unique_ptr<RpcChannel> open_channel(const std::string& server_address) const {
+    return std::make_unique<RpcChannel>(*context_, server_address);
+  }
+
   /// Runs the simulation until the reply arrives.
   template <typename Request, typename Reply>
   Result<Reply> try_request(Method<Request, Reply> method, const Request& request = {}) {
@@ -62,10 +66,12 @@ class OperatorNode final : public Node {
   static constexpr Duration kTimeout = std::chrono::seconds(30);
 
   void start_components(const RpcContext& context) override {
+    context_.emplace(context);
     channel_ = std::make_unique<MonitorChannel>(context, get_environment().monitor_addresses);
   }
   void destroy_components() override { channel_.reset(); }
 
+  std::optional<RpcContext> context_;
   std::unique_ptr<MonitorChannel> channel_;
 };
 

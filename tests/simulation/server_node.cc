@@ -36,7 +36,7 @@ void ServerNode::set_disk_conditions(const DiskConditions& conditions) {
 
 void ServerNode::wipe_disks() { std::ranges::for_each(disks_, &SimulatedDisk::wipe_contents); }
 
-std::string ServerNode::get_disk_path(std::size_t index) { return fmt::format("disk-{}", index); }
+std::string ServerNode::get_disk_path(std::size_t index) { return fmt::format("/disk-{}", index); }
 
 void ServerNode::set_disk_missing(std::size_t index, bool is_missing) {
   spdlog::info("disk {} of {} is {}", index, get_host(), is_missing ? "missing" : "present");

@@ -113,7 +113,7 @@ void Simulation::remove_faults() {
 }
 
 void Simulation::require_convergence() {
-  const DeadServerOperator dead_server_operator(*this);
+  DeadServerOperator dead_server_operator(*this);
   remove_faults();
   workload.wait_until_idle();
   const bool is_corruption_possible = workload.get_statistics().is_corruption_possible;

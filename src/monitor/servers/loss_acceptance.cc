@@ -11,6 +11,7 @@
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/catalog/salvage_fence.h"
+#include "monitor/status/awaited_members.h"
 #include "protocol/messages/given_up_servers.h"
 
 namespace kobalt {
@@ -43,6 +44,7 @@ bool LossAcceptance::has_lost_majority(PartitionId partition_id) const {
   };
   // Any other move is dropped when its target loses the majority.
   return !row.replicas.empty() && (!row.is_serving() || is_majority_lost(row.replicas) ||
+                                   is_failed_copy_awaited(tracker_, row, partition_id) ||
                                    (row.is_pinned && is_majority_lost(row.target)));
 }
 

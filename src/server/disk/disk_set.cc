@@ -114,6 +114,15 @@ bool DiskSet::has_offline_disk() const {
   });
 }
 
+bool DiskSet::are_absent_disks_given_up() const {
+  return has_absent_disk() &&
+         std::ranges::all_of(registration_.disks(), [&](const proto::DiskState& state) {
+           const Disk* disk = find_device(state.disk_id());
+           return (disk != nullptr && disk->is_serving()) ||
+                  given_up_disk_ids_.contains(state.disk_id());
+         });
+}
+
 bool DiskSet::lacks_registered_disks() const {
   return !registration_.disks().empty() &&
          std::ranges::none_of(registration_.disks(), [&](const proto::DiskState& state) {

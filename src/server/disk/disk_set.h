@@ -30,6 +30,8 @@ class DiskSet {
   /// Whether an absent disk may still return with its copies, because it is not known to have
   /// failed, and no operator has given it up.
   [[nodiscard]] bool has_offline_disk() const;
+  /// Whether some disk is absent, and an operator has given up every such disk.
+  [[nodiscard]] bool are_absent_disks_given_up() const;
   void set_given_up_disks(absl::btree_set<std::uint64_t> disk_ids) {
     given_up_disk_ids_ = std::move(disk_ids);
   }

@@ -77,6 +77,10 @@ void ChunkSource::call_source(Method<Request, Reply> method, Request request,
 void ChunkSource::fetch_versions(const ChunkImage& known_image,
                                  Callback<ChunkVersions> callback) const {
   proto::CompareChunkRequest request;
+  const PartitionId partition_id = context_.locate_chunk(key_);
+  request.set_is_sender_copy_lost(context_.partitions.has_copy(partition_id) &&
+                                  context_.partitions.get_chunk_recovery(partition_id, key_) ==
+                                      RecoveryState::kDiskFailed);
   request.set_seal_generation(known_image.get_seal().generation);
   request.set_seal_sequence(known_image.get_seal().sequence);
   for (const Digest digest : known_image.compute_range_digests()) {

@@ -125,6 +125,8 @@ MergeOutcome classify_source(proto::CopyState state) {
       return MergeOutcome::kMergedFromVoter;
     case proto::COPY_RECOVERING:
       return MergeOutcome::kMergedFromRecovering;
+    case proto::COPY_AWAITING:
+      return MergeOutcome::kMergedFromAwaiting;
     case proto::COPY_FAILED:
       return MergeOutcome::kSourceLost;
     default:

@@ -186,6 +186,13 @@ void RepairService::compare_chunk(const proto::CompareChunkRequest& request, Res
     responder.send_error(store ? kMalformedRequest : store.error());
     return;
   }
+  if (request.is_sender_copy_lost() && is_lost_copy_awaited(context_.locate_chunk(key)) &&
+      context_.may_lack_acknowledged_write(key) && !is_mutated("r10_refill_from_awaiting_chunk")) {
+    responder.send_error(
+        {ErrorCode::kIoError, fmt::format("server {} may lack a write that only the lost copy had",
+                                          context_.options.server_id)});
+    return;
+  }
   (*store)->read_layers(key, [request,
                               responder = std::move(responder)](const auto& layers) mutable {
     layers ? responder.send_reply(Message{encode_layers(select_differing_ranges(*layers, request))})
@@ -259,12 +266,18 @@ void RepairService::hash_blocks(const proto::HashBlocksRequest& request, Respond
 }
 
 proto::CopyState RepairService::get_copy_state(PartitionId partition_id) const {
+  const RecoveryState recovery = context_.partitions.get_recovery(partition_id);
+  if (recovery != RecoveryState::kDiskFailed && is_lost_copy_awaited(partition_id) &&
+      (recovery == RecoveryState::kUnverified ||
+       context_.partitions.has_dropped_writes(partition_id)) &&
+      !is_mutated("r10_refill_from_awaiting_copy")) {
+    return proto::COPY_AWAITING;
+  }
   // A move commits only once its sources have stored it.
-  if (context_.partitions.get_recovery(partition_id) == RecoveryState::kNone &&
-      !context_.partitions.is_move_stored(partition_id)) {
+  if (recovery == RecoveryState::kNone && !context_.partitions.is_move_stored(partition_id)) {
     return proto::COPY_RECOVERING;
   }
-  switch (context_.partitions.get_recovery(partition_id)) {
+  switch (recovery) {
     case RecoveryState::kNone:
       return context_.partitions.has_dropped_writes(partition_id) ? proto::COPY_RECOVERING
                                                                   : proto::COPY_VOTING;
@@ -274,11 +287,21 @@ proto::CopyState RepairService::get_copy_state(PartitionId partition_id) const {
     case RecoveryState::kDiskFailed:
       break;
   }
-  if (context_.assignment.find_disk(partition_id) == nullptr && context_.has_offline_disk() &&
-      !is_mutated("r10_offline_copy_counts_as_lost")) {
-    return proto::COPY_OFFLINE;
+  if (is_mutated("r10_merge_from_failed_disk")) {
+    return proto::COPY_RECOVERING;
   }
-  return is_mutated("r10_merge_from_failed_disk") ? proto::COPY_RECOVERING : proto::COPY_FAILED;
+  const Disk* disk = context_.assignment.find_disk(partition_id);
+  const bool is_missing = disk == nullptr || !disk->is_serving();
+  const bool is_awaited = is_lost_copy_awaited(partition_id)
+                              ? !is_missing || !context_.are_absent_disks_given_up()
+                              : is_missing && context_.has_offline_disk();
+  return is_awaited && !is_mutated("r10_offline_copy_counts_as_lost") ? proto::COPY_OFFLINE
+                                                                      : proto::COPY_FAILED;
+}
+
+bool RepairService::is_lost_copy_awaited(PartitionId partition_id) const {
+  return context_.view.is_enabled(Feature::kAwaitedMembers) &&
+         context_.get_row(partition_id).state != RowState::kSalvaging;
 }
 
 template <typename Request>
@@ -303,7 +326,7 @@ Result<DiskStore*> RepairService::admit_chunk_request(const Request& request) co
       !is_mutated("r10_merge_from_failed_disk")) {
     if (request.awaits_offline_disk() && get_copy_state(partition_id) == proto::COPY_OFFLINE) {
       return make_error(ErrorCode::kIoError,
-                        "server {} may have partition_id={} on an offline disk",
+                        "server {} lacks its copy of partition_id={}, which is not given up",
                         context_.options.server_id, partition_id);
     }
     return make_error(ErrorCode::kRecovering, "server {} lost its copy of partition_id={}",

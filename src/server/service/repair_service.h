@@ -21,6 +21,8 @@ class RepairService {
   void hash_blocks(const proto::HashBlocksRequest& request, Responder responder);
 
   [[nodiscard]] proto::CopyState get_copy_state(PartitionId partition_id) const;
+  /// Whether a member that may lack an acknowledged write waits for one that has lost its copy.
+  [[nodiscard]] bool is_lost_copy_awaited(PartitionId partition_id) const;
   template <typename Request>
   [[nodiscard]] Result<DiskStore*> admit_chunk_request(const Request& request) const;
 
