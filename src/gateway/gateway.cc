@@ -203,7 +203,7 @@ void Gateway::attach_name(const proto::AttachExportRequest& request, Abandonment
 void Gateway::detach_name(const proto::DetachExportRequest& request, AbandonmentCheck is_abandoned,
                           ExportCallback callback) {
   resolve_name(request.volume_name(),
-               [this, start_sequence = request.start_sequence(),
+               [this, start_sequence = request.start_sequence(), volume_id = request.volume_id(),
                 is_abandoned = std::move(is_abandoned), callback = std::move(callback)](
                    const Result<proto::VolumeInfo>& target, bool has_removed) mutable {
                  if (is_abandoned()) {
@@ -215,7 +215,10 @@ void Gateway::detach_name(const proto::DetachExportRequest& request, Abandonment
                    const bool is_done = has_removed && get_error_code(info) == ErrorCode::kNotFound;
                    callback(is_done ? proto::ExportInfo() : info);
                  };
-                 if (target) {
+                 if (target && volume_id != 0 && target->volume_id() != volume_id) {
+                   finish(make_error(ErrorCode::kFenced, "'{}' no longer has volume_id={}",
+                                     target->name(), volume_id));
+                 } else if (target) {
                    dispatcher_.run_operation(
                        get_export_key(*target),
                        std::bind_front(resume_and_detach, *target, start_sequence),

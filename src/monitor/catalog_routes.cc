@@ -31,8 +31,8 @@ void add_trash_routes(RequestRouter& router) {
 
 void add_snapshot_group_routes(RequestRouter& router) {
   router.route_update(kCreateSnapshotGroup, Scope::kRecords,
-                      [](Leader& leader, ChangeDraft& draft, const auto& request) {
-                        return create_snapshot_group(draft, leader.get_leases(), request);
+                      [](Leader& /*leader*/, ChangeDraft& draft, const auto& request) {
+                        return create_snapshot_group(draft, request);
                       });
   router.route_request(kAwaitSnapshotGroup,
                        [](Leader& leader, const auto& report, Responder responder) {

@@ -13,6 +13,7 @@ from test_upgrade import (  # noqa: F401
     restart_as,
     wait_until_finalizable,
 )
+from verified_load import connect_nbd
 from wire_client import SUCCESS, WireClient, encode_message, encode_request, read_credential
 
 METHOD_ATTACH_VOLUME = 124
@@ -87,3 +88,30 @@ def test_rolling_upgrade_of_an_unfinalized_cluster_changes_nothing(previous_clus
     cluster.run_kobalt("cluster", "finalize-upgrade")
     check_contents(cluster, manifest["contents"])
     assert "formatting disk" not in read_log(cluster, "server-1")
+
+
+def test_gateway_refuses_to_drop_an_address_of_the_first_release(previous_cluster, previous):  # noqa: F811
+    cluster = previous_cluster
+    load_first_release(cluster)
+    cluster.start_processes()
+    cluster.wait_until_healthy()
+    # Release 0.2.0 gives out such addresses until it has finalized its own upgrade.
+    cluster.create_and_attach_volume(MIB, "running")
+    wait_until_finalizable(cluster)
+    cluster.run_kobalt("cluster", "finalize-upgrade")
+    cluster.stop_processes("gateway-1")
+    cluster.program = [CURRENT]
+    cluster.try_start_processes("gateway-1", "--timeout=5s")
+    wait_until(
+        lambda: "still has its address of release 0.1.0" in read_log(cluster, "gateway-1"),
+        "the gateway names the upgrade step",
+    )
+
+    cluster.program = [previous]
+    cluster.start_processes("gateway-1")
+    for volume in cluster.query_json("volume", "list"):
+        if volume["holder"]:
+            cluster.run_kobalt("volume", "detach", volume["name"])
+    address = cluster.attach_volume("running")
+    restart_as(CURRENT, cluster, "monitor-1", "gateway-1")
+    assert connect_nbd(address).pread(512, 0) == bytes(512)

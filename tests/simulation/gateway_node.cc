@@ -98,8 +98,7 @@ void GatewayNode::drop_volatile_caches() {
   delete_runtime_directory();
 }
 
-std::optional<proto::LocalExport> GatewayNode::load_export(const ExportKey& key,
-                                                           const std::string& /*name*/) const {
+std::optional<proto::LocalExport> GatewayNode::load_export(const ExportKey& key) const {
   return saved_exports_.contains(key) ? std::optional(saved_exports_.at(key)) : std::nullopt;
 }
 

@@ -48,8 +48,7 @@ class GatewayNode final : public Node, private GatewayHost, private ExportServer
   void destroy_components() override;
   void drop_volatile_caches() override;
 
-  [[nodiscard]] std::optional<proto::LocalExport> load_export(
-      const ExportKey& key, const std::string& name) const override;
+  [[nodiscard]] std::optional<proto::LocalExport> load_export(const ExportKey& key) const override;
   Result<void> save_export(const proto::LocalExport& state) override;
   void remove_export(const proto::LocalExport& state) override;
   [[nodiscard]] std::vector<proto::LocalExport> list_snapshot_exports() const override;

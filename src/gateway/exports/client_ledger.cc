@@ -18,9 +18,6 @@ bool shares_path_with_revoked_client(const proto::ExportRecord& record) {
 }  // namespace
 
 bool is_same_session(const proto::LocalExport& previous, const proto::LocalExport& next) {
-  if (previous.access_token() == 0) {
-    return !next.record().legacy_name().empty();
-  }
   return previous.access_token() == next.access_token() &&
          previous.record().session_id() == next.record().session_id();
 }
@@ -53,8 +50,8 @@ void ClientLedger::inherit_records(const std::optional<proto::LocalExport>& prev
 }
 
 void ClientLedger::revoke_foreign_clients(const proto::LocalExport& foreign) {
-  if (state_.has_snapshot_layer() || state_.access_token() == 0 ||
-      state_.record().session_token() != 0 || foreign.access_token() != state_.access_token() ||
+  if (state_.has_snapshot_layer() || state_.record().session_token() != 0 ||
+      foreign.access_token() != state_.access_token() ||
       foreign.record().socket_directory() != state_.record().socket_directory()) {
     return;
   }

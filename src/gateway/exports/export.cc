@@ -4,15 +4,13 @@
 
 #include <utility>
 
-#include "gateway/exports/legacy_address.h"
 #include "protocol/messages/export_address.h"
 
 namespace kobalt {
 
-Export::Export(const GatewayOptions& options, GatewayHost& host, ExportServerFactory& servers,
-               proto::LocalExport state, std::unique_ptr<Volume> volume)
-    : options_(options),
-      host_(host),
+Export::Export(GatewayHost& host, ExportServerFactory& servers, proto::LocalExport state,
+               std::unique_ptr<Volume> volume)
+    : host_(host),
       state_(std::move(state)),
       ledger_(state_, host),
       volume_(std::move(volume)),
@@ -20,27 +18,14 @@ Export::Export(const GatewayOptions& options, GatewayHost& host, ExportServerFac
 
 Result<void> Export::start_serving() {
   KOBALT_CHECK(!is_stopped_);
-  Result<void> result = host_.save_export(state_);
-  if (result && state_.access_token() != 0) {
-    result =
-        server_->listen_on_socket(get_export_socket_path(state_.access_token(), state_.record()));
-  }
-  if (result && !state_.record().legacy_name().empty()) {
-    result = server_->listen_on_socket(get_legacy_socket_path());
-  }
-  return result;
+  return host_.save_export(state_).and_then([&] {
+    return server_->listen_on_socket(
+        get_export_socket_path(state_.access_token(), state_.record()));
+  });
 }
 
 Result<void> Export::update_tcp_listener() {
-  const proto::ExportRecord& record = state_.record();
-  std::vector<std::string> export_names;
-  if (state_.access_token() != 0) {
-    export_names.push_back(record.tcp_name());
-  }
-  if (state_.access_token() == 0 || record.has_legacy_tcp_name()) {
-    export_names.push_back(record.legacy_name());
-  }
-  return server_->listen_on_tcp(record.tcp_address(), std::move(export_names));
+  return server_->listen_on_tcp(state_.record().tcp_address(), {state_.record().tcp_name()});
 }
 
 void Export::update_state(proto::LocalExport state) {
@@ -61,8 +46,7 @@ void Export::suspend_serving() {
 }
 
 void Export::discard_state(bool is_detached) {
-  if (state_.has_snapshot_layer() || state_.access_token() == 0 ||
-      (is_detached && ledger_.is_disposable())) {
+  if (state_.has_snapshot_layer() || (is_detached && ledger_.is_disposable())) {
     host_.remove_export(state_);
   }
 }
@@ -70,8 +54,8 @@ void Export::discard_state(bool is_detached) {
 proto::ExportInfo Export::describe_export() const {
   proto::ExportInfo info;
   info.set_volume_name(state_.name());
-  info.set_address(format_address());
-  info.set_has_access_token(state_.access_token() != 0);
+  info.set_address(format_export_address(state_.access_token(), state_.record()));
+  info.set_has_access_token(true);
   if (!is_serving()) {
     info.set_state(is_stopped_ ? proto::EXPORT_DETACHING : proto::EXPORT_FENCED);
   }
@@ -114,20 +98,6 @@ void Export::save_clients() {
   if (const Result<void> saved = host_.save_export(state_); !saved) {
     spdlog::warn("volume {}: {}", state_.name(), saved.error().message);
   }
-}
-
-std::string Export::get_legacy_socket_path() const {
-  return get_legacy_path(options_.directory, state_.record().legacy_name(), ".sock");
-}
-
-std::string Export::format_address() const {
-  const proto::ExportRecord& record = state_.record();
-  if (state_.access_token() != 0) {
-    return format_export_address(state_.access_token(), record);
-  }
-  return record.tcp_address().empty()
-             ? format_nbd_unix_uri(record.legacy_name(), get_legacy_socket_path())
-             : format_nbd_tcp_uri(record.legacy_name(), record.tcp_address());
 }
 
 }  // namespace kobalt

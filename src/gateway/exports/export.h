@@ -4,7 +4,6 @@
 
 #include "gateway/exports/client_ledger.h"
 #include "gateway/exports/export_server.h"
-#include "gateway/exports/gateway_options.h"
 #include "protocol/messages/gateway.pb.h"
 
 namespace kobalt {
@@ -13,8 +12,8 @@ namespace kobalt {
 class Export final : private ClientGate {
  public:
   /// It serves nothing before start_serving. The references outlive this object.
-  Export(const GatewayOptions& options, GatewayHost& host, ExportServerFactory& servers,
-         proto::LocalExport state, std::unique_ptr<Volume> volume);
+  Export(GatewayHost& host, ExportServerFactory& servers, proto::LocalExport state,
+         std::unique_ptr<Volume> volume);
 
   /// Saves the state, and listens on the Unix sockets that it implies.
   Result<void> start_serving();
@@ -67,10 +66,7 @@ class Export final : private ClientGate {
   /// Saves the records if `admission` has succeeded. Returns whether both have.
   bool commit_admission(const Result<void>& admission);
   void save_clients();
-  [[nodiscard]] std::string get_legacy_socket_path() const;
-  [[nodiscard]] std::string format_address() const;
 
-  const GatewayOptions& options_;
   GatewayHost& host_;
   proto::LocalExport state_;
   ClientLedger ledger_;

@@ -74,7 +74,7 @@ void ExportTable::attach_export(const proto::VolumeInfo& target,
   }
   if (is_member || is_serving_snapshot ||
       (key.snapshot_layer && request.mode() == proto::ATTACH_RESUME)) {
-    attach.resumed = host_.load_export(key, target.name());
+    attach.resumed = host_.load_export(key);
   }
   if (const Result<void> validity =
           validate_attach(attach, is_member || attach.resumed || key.snapshot_layer);
@@ -169,9 +169,6 @@ void ExportTable::open_volume_export(Attach attach) {
   *request.mutable_settings() = attach.settings;
   request.set_proposed_access_token(host_.generate_secret());
   request.set_is_duplicate(host_.is_duplicate());
-  if (attach.resumed && attach.resumed->access_token() == 0) {
-    request.set_legacy_tcp_address(attach.resumed->record().tcp_address());
-  }
   std::unique_ptr<Timer> timer = schedule_provisional_export(attach);
   monitors_.call_method(
       kOpenExport, request, kGatewayRequestTimeout,
@@ -184,13 +181,7 @@ void ExportTable::open_volume_export(Attach attach) {
         if (is_refused && has_provisional_export(attach.key) && !is_suspended_) {
           exports_.erase(attach.key);
         }
-        if (get_error_code(grant) == ErrorCode::kUnsupported) {
-          grant = proto::OpenExportReply();
-          *grant->mutable_volume() = attach.target;
-        }
-        Result<proto::LocalExport> state = grant.and_then([&](const auto& granted) {
-          return build_volume_export(granted, attach.settings, attach.resumed);
-        });
+        Result<proto::LocalExport> state = grant.map(build_volume_export);
         // After a new attach, only a repetition of this request can have opened the export.
         finish_attach(attach,
                       state ? serve_export(attach, *state, grant->was_opened() && !attach.volume)
@@ -200,7 +191,6 @@ void ExportTable::open_volume_export(Attach attach) {
 
 std::unique_ptr<Timer> ExportTable::schedule_provisional_export(const Attach& attach) {
   if (attach.request.mode() != proto::ATTACH_RESUME || has_export(attach.key) || !attach.resumed ||
-      attach.resumed->access_token() == 0 ||
       attach.resumed->record().gateway().lock_id() != options_.identity.lock_id()) {
     return nullptr;
   }
@@ -237,7 +227,7 @@ void ExportTable::open_snapshot_export(Attach attach) {
       [this, has_proposal, state = std::move(*proposed),
        attach = std::move(attach)](const Result<proto::AttachmentRecord>& stored) mutable {
         if (stored) {
-          *state.mutable_record() = stored->export_record();
+          set_export_record(state, stored->export_record());
           state.mutable_record()->set_socket_directory(options_.socket_directory);
           state.set_attach_sequence(stored->attach_sequence());
           state.set_commit_sequence(stored->commit_sequence());
@@ -270,14 +260,14 @@ Result<proto::ExportInfo> ExportTable::serve_export(Attach& attach, proto::Local
   } else {
     exports_.erase(attach.key);
     ClientLedger ledger(state, host_);
-    ledger.inherit_records(host_.load_export(attach.key, state.name()), was_opened);
+    ledger.inherit_records(host_.load_export(attach.key), was_opened);
     for (const proto::LocalExport& foreign : host_.load_foreign_exports(attach.key)) {
       ledger.revoke_foreign_clients(foreign);
     }
     auto volume = attach.volume ? std::move(attach.volume) : client_.resume_volume(attach.target);
     entry = exports_
-                .emplace(attach.key, std::make_unique<Export>(options_, host_, servers_,
-                                                              std::move(state), std::move(volume)))
+                .emplace(attach.key, std::make_unique<Export>(host_, servers_, std::move(state),
+                                                              std::move(volume)))
                 .first->second.get();
   }
   entry->set_unclaimed(is_unclaimed);
@@ -349,7 +339,7 @@ void ExportTable::detach_export(const ExportKey& key, Callback<void> callback) {
         if (get_error_code(reply) == ErrorCode::kNotFound) {
           reply = proto::CloseExportReply();
         }
-        if (reply ? reply->is_member() : reply.error().code == ErrorCode::kUnsupported) {
+        if (reply && reply->is_member()) {
           detach_volume(key, std::move(callback));
         } else {
           callback(reply.map([&](const auto& /*reply*/) { remove_export(key, false); }));

@@ -6,6 +6,7 @@
 
 #include "client/client.h"
 #include "gateway/exports/export.h"
+#include "gateway/exports/gateway_options.h"
 #include "protocol/rpc/monitor_channel.h"
 
 namespace kobalt {
@@ -45,9 +46,13 @@ class ExportTable {
   [[nodiscard]] bool has_provisional_export(const ExportKey& key) const {
     return has_export(key) && exports_.at(key)->is_provisional();
   }
-  /// Returns LocalExport.attach_sequence, or 0 if there is no such export.
+  /// Returns the StateSequence at which the export began, or 0 if there is no such export.
   [[nodiscard]] std::uint64_t get_attach_sequence(const ExportKey& key) const {
-    return has_export(key) ? exports_.at(key)->get_state().attach_sequence() : 0;
+    if (!has_export(key)) {
+      return 0;
+    }
+    const proto::LocalExport& state = exports_.at(key)->get_state();
+    return key.snapshot_layer ? state.attach_sequence() : state.record().session_id();
   }
   [[nodiscard]] std::optional<proto::ExportInfo> describe_export(const ExportKey& key) const;
   [[nodiscard]] std::vector<proto::ExportInfo> list_exports() const;

@@ -15,9 +15,8 @@ class GatewayHost {
  public:
   virtual ~GatewayHost() = default;
 
-  /// `name` finds what release 0.1.0 has left, which has no key.
   [[nodiscard]] virtual std::optional<proto::LocalExport> load_export(
-      const ExportKey& key, const std::string& name) const = 0;
+      const ExportKey& key) const = 0;
   /// Returns what earlier gateways of this machine have left under other names.
   [[nodiscard]] virtual std::vector<proto::LocalExport> load_foreign_exports(
       const ExportKey& /*key*/) const {
@@ -26,7 +25,6 @@ class GatewayHost {
   /// Atomic.
   virtual Result<void> save_export(const proto::LocalExport& state) = 0;
   virtual void remove_export(const proto::LocalExport& state) = 0;
-  /// One that release 0.1.0 has left has only a name.
   [[nodiscard]] virtual std::vector<proto::LocalExport> list_snapshot_exports() const = 0;
 
   /// See OpenExportRequest.is_duplicate.

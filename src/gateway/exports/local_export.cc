@@ -20,39 +20,18 @@ proto::LocalExport identify_export(const proto::VolumeInfo& target, std::uint64_
   return state;
 }
 
-/// Adds the record of an export that has none in the catalog.
-Result<proto::LocalExport> add_local_record(proto::LocalExport state,
-                                            const proto::ExportSettings& settings,
-                                            const std::optional<proto::LocalExport>& resumed) {
-  if (state.access_token() == 0 && settings.protocol() != proto::PROTOCOL_NBD) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "vhost-user needs a finalized upgrade; run `kobalt cluster finalize-upgrade`");
-  }
-  proto::ExportRecord& record = *state.mutable_record();
-  if (resumed) {
-    record = resumed->record();
-  }
-  if ((resumed ? *resumed : state).access_token() == 0) {
-    record.set_has_legacy_tcp_name(!record.tcp_address().empty());
-    if (record.legacy_name().empty()) {
-      record.set_legacy_name(state.name());
-    }
-  }
-  return apply_export_settings(record, settings).map([&] { return std::move(state); });
-}
-
 }  // namespace
 
-Result<proto::LocalExport> build_volume_export(const proto::OpenExportReply& grant,
-                                               const proto::ExportSettings& settings,
-                                               const std::optional<proto::LocalExport>& resumed) {
+proto::LocalExport build_volume_export(const proto::OpenExportReply& grant) {
   proto::LocalExport state = identify_export(grant.volume(), grant.access_token());
-  if (!grant.has_record()) {
-    return add_local_record(std::move(state), settings, resumed);
-  }
-  *state.mutable_record() = grant.record();
+  set_export_record(state, grant.record());
   return state;
+}
+
+void set_export_record(proto::LocalExport& state, const proto::ExportRecord& record) {
+  *state.mutable_record() = record;
+  // In the saved state, it would mean that this gateway serves that address.
+  state.mutable_record()->clear_legacy_name();
 }
 
 Result<proto::LocalExport> build_snapshot_export(ClusterId cluster_id,
@@ -62,7 +41,13 @@ Result<proto::LocalExport> build_snapshot_export(ClusterId cluster_id,
   const std::array<std::uint64_t, 2> identity{snapshot.volume_id(),
                                               get_top_layer(snapshot.layers())};
   const std::uint64_t access_token = XXH64(identity.data(), sizeof(identity), cluster_id) | 1U;
-  return add_local_record(identify_export(snapshot, access_token), settings, resumed);
+  proto::LocalExport state = identify_export(snapshot, access_token);
+  if (resumed) {
+    *state.mutable_record() = resumed->record();
+  }
+  return apply_export_settings(*state.mutable_record(), settings).map([&] {
+    return std::move(state);
+  });
 }
 
 bool is_export_unclaimed(const proto::LocalExport& state,

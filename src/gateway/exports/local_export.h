@@ -8,15 +8,13 @@
 
 namespace kobalt {
 
-// Both return an export's state without its clients. `resumed` is the state of the export that it
-// continues, if any.
+/// Returns an export's state without its clients.
+proto::LocalExport build_volume_export(const proto::OpenExportReply& grant);
 
-Result<proto::LocalExport> build_volume_export(const proto::OpenExportReply& grant,
-                                               const proto::ExportSettings& settings,
-                                               const std::optional<proto::LocalExport>& resumed);
+void set_export_record(proto::LocalExport& state, const proto::ExportRecord& record);
 
-/// A snapshot's content never changes, so its access token
-/// derives from its identity and is never replaced.
+/// Like build_volume_export. `resumed` is the state of the export that it continues, if any. A
+/// snapshot's content never changes, so its access token derives from its identity.
 Result<proto::LocalExport> build_snapshot_export(ClusterId cluster_id,
                                                  const proto::VolumeInfo& snapshot,
                                                  const proto::ExportSettings& settings,

@@ -8,9 +8,9 @@
 namespace kobalt {
 namespace {
 
-/// A nonzero id in `key` replaces its part of `name`, unless the leader runs release 0.1.0.
+/// A nonzero id in `key` replaces its part of `name`.
 void request_target(MonitorChannel& monitors, const ExportKey& key, const std::string& name,
-                    bool is_name_saved, Callback<proto::VolumeInfo> callback) {
+                    Callback<proto::VolumeInfo> callback) {
   if (!is_snapshot_name(name)) {
     proto::GetVolumeRequest request;
     request.set_name(name);
@@ -20,7 +20,6 @@ void request_target(MonitorChannel& monitors, const ExportKey& key, const std::s
   }
   // The monitors record no attachment of a snapshot. With this epoch they send no map either.
   proto::AttachVolumeRequest request = build_attach_request(key, name);
-  request.set_is_name_saved(is_name_saved);
   request.set_known_epoch(std::numeric_limits<Epoch>::max());
   monitors.call_method(
       kAttachVolume, request, kGatewayRequestTimeout,
@@ -41,18 +40,13 @@ proto::AttachVolumeRequest build_attach_request(const ExportKey& key, const std:
 
 void find_target(MonitorChannel& monitors, const std::string& name,
                  Callback<proto::VolumeInfo> callback) {
-  request_target(monitors, {}, name, /*is_name_saved=*/false, std::move(callback));
-}
-
-void find_legacy_snapshot(MonitorChannel& monitors, const std::string& saved_name,
-                          Callback<proto::VolumeInfo> callback) {
-  request_target(monitors, {}, saved_name, /*is_name_saved=*/true, std::move(callback));
+  request_target(monitors, {}, name, std::move(callback));
 }
 
 void find_target(MonitorChannel& monitors, const ExportKey& key, const std::string& former_name,
                  Callback<proto::VolumeInfo> callback) {
   request_target(
-      monitors, key, former_name, /*is_name_saved=*/false,
+      monitors, key, former_name,
       [key, former_name, callback = std::move(callback)](Result<proto::VolumeInfo> target) mutable {
         if (target && get_export_key(*target) != key) {
           target = make_error(ErrorCode::kNotFound, "'{}' was replaced", former_name);

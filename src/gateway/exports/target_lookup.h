@@ -18,11 +18,6 @@ proto::AttachVolumeRequest build_attach_request(const ExportKey& key, const std:
 void find_target(MonitorChannel& monitors, const std::string& name,
                  Callback<proto::VolumeInfo> callback);
 
-/// Returns the snapshot that release 0.1.0 attached as `saved_name`. Fails with kNotFound if
-/// another volume may have had that name then.
-void find_legacy_snapshot(MonitorChannel& monitors, const std::string& saved_name,
-                          Callback<proto::VolumeInfo> callback);
-
 /// Returns the target with `key`, which had `former_name` and may have been renamed since. Fails
 /// with kNotFound if it was deleted.
 void find_target(MonitorChannel& monitors, const ExportKey& key, const std::string& former_name,

@@ -9,12 +9,10 @@
 #include <xxhash.h>
 
 #include <csignal>
-#include <set>
 #include <system_error>
 
 #include "config/process_stat.h"
 #include "config/text_file.h"
-#include "gateway/host/legacy_records.h"
 #include "io/file_descriptor.h"
 #include "protocol/messages/gateway_methods.h"
 #include "security/secret.h"
@@ -22,6 +20,7 @@
 namespace kobalt {
 namespace {
 
+constexpr const char* kVolumeExtension = ".volume";
 constexpr const char* kSnapshotExtension = ".snapshot";
 constexpr const char* kDuplicateMarkName = "duplicate";
 constexpr const char* kRunningMarkName = "running";
@@ -30,6 +29,26 @@ std::optional<proto::LocalExport> read_state(const std::filesystem::path& path) 
   const Result<std::string> bytes = read_text_file(path);
   proto::LocalExport state;
   return bytes && state.ParseFromString(*bytes) ? std::optional(state) : std::nullopt;
+}
+
+/// Release 0.2.0 also serves an export at its address of release 0.1.0, which a guest may still
+/// use.
+Result<void> check_no_legacy_address(const std::filesystem::path& state_directory) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(state_directory, error)) {
+    const std::filesystem::path extension = entry.path().extension();
+    const std::optional<proto::LocalExport> state =
+        extension == kVolumeExtension || extension == kSnapshotExtension ? read_state(entry.path())
+                                                                         : std::nullopt;
+    if (state && !state->record().legacy_name().empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "'{}' still has its address of release 0.1.0; under release 0.2.0, migrate "
+                        "its guest, or detach it and attach it again. If no guest uses that "
+                        "address, delete {}",
+                        state->name(), entry.path().string());
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -52,9 +71,10 @@ Result<std::unique_ptr<LinuxHost>> LinuxHost::acquire_directory(
   }
   host->identity_.set_name(gateway_name);
   host->identity_.set_hardware_id(read_text_file("/sys/class/dmi/id/product_uuid").value_or(""));
-  return host->lock_directory().and_then([&] { return host->open_state_directory(); }).map([&] {
-    return std::move(host);
-  });
+  return host->lock_directory()
+      .and_then([&] { return host->open_state_directory(); })
+      .and_then([&] { return check_no_legacy_address(host->state_directory_); })
+      .map([&] { return std::move(host); });
 }
 
 Result<void> LinuxHost::lock_directory() {
@@ -101,19 +121,8 @@ Result<void> LinuxHost::open_state_directory() {
   return write_text_file(path, std::to_string(creation_time_));
 }
 
-std::optional<proto::LocalExport> LinuxHost::load_export(const ExportKey& key,
-                                                         const std::string& name) const {
-  std::optional<proto::LocalExport> state = read_state(get_state_path(key));
-  if (state && state->access_token() != 0) {
-    return state;
-  }
-  // Release 0.1.0 may have run since the state was saved, so its records decide.
-  if (key.snapshot_layer && !has_legacy_snapshot(directory_, name)) {
-    return std::nullopt;
-  }
-  state = state.value_or(proto::LocalExport());
-  state->mutable_record()->set_tcp_address(load_legacy_tcp_address(directory_, name));
-  return state;
+std::optional<proto::LocalExport> LinuxHost::load_export(const ExportKey& key) const {
+  return read_state(get_state_path(key));
 }
 
 std::vector<proto::LocalExport> LinuxHost::load_foreign_exports(const ExportKey& key) const {
@@ -127,38 +136,22 @@ std::vector<proto::LocalExport> LinuxHost::load_foreign_exports(const ExportKey&
 }
 
 Result<void> LinuxHost::save_export(const proto::LocalExport& state) {
-  return write_text_file(get_state_path(get_export_key(state)), state.SerializeAsString())
-      .and_then([&] {
-        if (state.access_token() == 0) {
-          return save_legacy_records(directory_, state);
-        }
-        if (!state.record().legacy_name().empty()) {
-          remove_legacy_records(directory_, state.record().legacy_name());
-        }
-        return Result<void>();
-      });
+  return write_text_file(get_state_path(get_export_key(state)), state.SerializeAsString());
 }
 
 void LinuxHost::remove_export(const proto::LocalExport& state) {
-  if (state.access_token() == 0) {
-    remove_legacy_records(directory_, state.name());
-  }
   ::unlink(get_state_path(get_export_key(state)).c_str());
 }
 
 std::vector<proto::LocalExport> LinuxHost::list_snapshot_exports() const {
-  std::set<std::string> legacy_names = list_legacy_snapshots(directory_);
   std::vector<proto::LocalExport> states;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(state_directory_, error)) {
     const std::optional<proto::LocalExport> state =
         entry.path().extension() == kSnapshotExtension ? read_state(entry.path()) : std::nullopt;
-    if (state && (state->access_token() != 0 || legacy_names.erase(state->name()) > 0)) {
+    if (state) {
       states.push_back(*state);
     }
-  }
-  for (const std::string& name : legacy_names) {
-    states.emplace_back().set_name(name);
   }
   return states;
 }
@@ -214,7 +207,7 @@ std::filesystem::path LinuxHost::get_state_path(const ExportKey& key) const {
   return state_directory_ /
          (key.snapshot_layer
               ? fmt::format("{}-{}{}", key.volume_id, *key.snapshot_layer, kSnapshotExtension)
-              : fmt::format("{}.volume", key.volume_id));
+              : fmt::format("{}{}", key.volume_id, kVolumeExtension));
 }
 
 std::optional<proto::ProcessId> identify_peer_process(int socket) {

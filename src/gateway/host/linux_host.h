@@ -22,8 +22,7 @@ class LinuxHost final : public GatewayHost {
   /// Its lock id is the same for two processes only if the lock keeps them from running together.
   [[nodiscard]] const proto::GatewayIdentity& get_identity() const { return identity_; }
 
-  [[nodiscard]] std::optional<proto::LocalExport> load_export(
-      const ExportKey& key, const std::string& name) const override;
+  [[nodiscard]] std::optional<proto::LocalExport> load_export(const ExportKey& key) const override;
   [[nodiscard]] std::vector<proto::LocalExport> load_foreign_exports(
       const ExportKey& key) const override;
   Result<void> save_export(const proto::LocalExport& state) override;

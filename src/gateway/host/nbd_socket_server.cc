@@ -117,11 +117,8 @@ NbdSocketServer::~NbdSocketServer() {
   for (const nbd::Connection& connection : server_.get_connections()) {
     const auto& stream = static_cast<const SocketStream&>(connection.get_stream());
     FileDescriptor socket = duplicate_socket(stream);
-    // Before an upgrade is finalized there is no access token, and the catalog does not show the
-    // next gateway whether another one has written since a write started.
     if (std::optional<proto::NbdSession> session = connection.save_session();
-        session && socket.is_open() &&
-        (state_.access_token() != 0 || session->write_generation() == nbd::kUnstartedGeneration)) {
+        session && socket.is_open()) {
       *session->mutable_export_state() = state_;
       session->set_output(stream.copy_queued_bytes());
       handoff_.add_connection({std::move(socket), std::move(*session)});

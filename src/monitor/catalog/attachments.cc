@@ -23,7 +23,7 @@ Result<void> validate_attach(const ChangeDraft& draft, const proto::VolumeRecord
   if (Result<void> validity = check_verified(volume); !validity) {
     return validity;
   }
-  if (Result<void> validity = check_import_hidden(volume, request.holder()); !validity) {
+  if (Result<void> validity = check_import_hidden(volume, request); !validity) {
     return validity;
   }
   if (request.export_settings().protocol() == proto::PROTOCOL_DEVICE &&
@@ -86,9 +86,7 @@ void advance_generation(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRec
   volume.set_has_fenced_lease(leases.get_lease_wait(volume, now) > Duration::zero());
   volume.set_generation(std::max(volume.generation() + 1, volume.min_next_generation()));
   volume.set_revision(draft.allocate_revision());
-  if (draft.is_finalized()) {
-    volume.set_takeover_revision(is_takeover ? volume.revision() : earlier_revision);
-  }
+  volume.set_takeover_revision(is_takeover ? volume.revision() : earlier_revision);
 }
 
 /// A gateway closes its export before it detaches, so it has resumed the volume since.

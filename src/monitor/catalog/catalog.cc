@@ -190,14 +190,12 @@ Result<proto::VolumeLimits> change_default_limits(ChangeDraft& draft,
   if (draft.has_command(request.request_token())) {
     return limits;
   }
-  return check_finalized(draft, "setting default limits")
-      .and_then([&] { return change_limits(limits, request); })
-      .map([&] {
-        draft.add_command(request.request_token());
-        draft.set_default_limits(limits);
-        draft.log_action({"cluster.default-limit", "cluster", describe_settings(request)});
-        return limits;
-      });
+  return change_limits(limits, request).map([&] {
+    draft.add_command(request.request_token());
+    draft.set_default_limits(limits);
+    draft.log_action({"cluster.default-limit", "cluster", describe_settings(request)});
+    return limits;
+  });
 }
 
 proto::ListVolumesReply list_volumes(const ClusterState& state,

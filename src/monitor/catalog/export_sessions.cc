@@ -107,10 +107,6 @@ bool has_lock(const proto::ExportRecord& record, std::uint64_t lock_id) {
   return record.gateway().lock_id() == 0 || record.gateway().lock_id() == lock_id;
 }
 
-bool has_had_name(const proto::VolumeRecord& volume, const std::string& name) {
-  return volume.name() == name || std::ranges::count(volume.former_names(), name) > 0;
-}
-
 void begin_export_session(const ChangeDraft& draft, proto::VolumeRecord& volume,
                           const std::string& gateway_name, std::uint64_t lock_id) {
   KOBALT_CHECK(is_member(volume, gateway_name));

@@ -22,9 +22,6 @@ proto::ExportRecord* find_export_session(proto::VolumeRecord& volume,
 /// Returns whether the session belongs to the runtime directory with `lock_id`.
 bool has_lock(const proto::ExportRecord& record, std::uint64_t lock_id);
 
-/// Returns whether `name` is the present name of `volume` or one of its former_names.
-bool has_had_name(const proto::VolumeRecord& volume, const std::string& name);
-
 /// Records that the gateway has just become a member. `lock_id` is 0 if it is not known yet.
 void begin_export_session(const ChangeDraft& draft, proto::VolumeRecord& volume,
                           const std::string& gateway_name, std::uint64_t lock_id);

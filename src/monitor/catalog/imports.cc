@@ -91,8 +91,15 @@ void abort_import(ChangeDraft& draft, proto::VolumeRecord& volume) {
   volume.clear_is_import_base_pending();
 }
 
-Result<void> check_import_hidden(const proto::VolumeRecord& volume, const std::string& holder) {
-  const bool is_importer = holder == volume.importer() && volume.generation() == 0;
+Result<void> check_import_hidden(const proto::VolumeRecord& volume,
+                                 const proto::AttachVolumeRequest& request) {
+  // A handover continues an attachment that a leader of release 0.2.0 has granted.
+  if (!request.is_import() && request.mode() != proto::ATTACH_HANDOVER) {
+    if (Result<void> validity = check_no_import_marker(volume); !validity) {
+      return validity;
+    }
+  }
+  const bool is_importer = request.holder() == volume.importer() && volume.generation() == 0;
   // Any attachment of an existing volume aborts its import.
   return volume.importer().empty() || is_importer ? Result<void>() : check_no_import(volume);
 }

@@ -19,7 +19,8 @@ Result<proto::VolumeInfo> commit_import(ChangeDraft& draft, const proto::ImportR
 /// called whenever an attachment ends. The caller puts `volume` into the draft.
 void abort_import(ChangeDraft& draft, proto::VolumeRecord& volume);
 
-/// Fails if an attachment by `holder` would expose an uncommitted import.
-Result<void> check_import_hidden(const proto::VolumeRecord& volume, const std::string& holder);
+/// Fails if `request` would expose an uncommitted import.
+Result<void> check_import_hidden(const proto::VolumeRecord& volume,
+                                 const proto::AttachVolumeRequest& request);
 
 }  // namespace kobalt

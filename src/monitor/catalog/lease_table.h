@@ -28,14 +28,6 @@ class LeaseTable {
   /// Returns whether a lease that was not released has expired after `start` and until `end`.
   [[nodiscard]] bool has_expiry_between(TimePoint start, TimePoint end) const;
 
-  /// An outdated attachment has sent this leader a request as Release::kPrevious.
-  void mark_holder_outdated(const proto::VolumeRecord& volume) {
-    get_expiries(volume).outdated_generation = volume.generation();
-  }
-  bool is_holder_outdated(const proto::VolumeRecord& volume) {
-    return volume.is_attached() && get_expiries(volume).outdated_generation == volume.generation();
-  }
-
   void erase_volume(VolumeId volume_id) { expiries_.erase(volume_id); }
 
  private:
@@ -44,7 +36,6 @@ class LeaseTable {
     TimePoint fenced = TimePoint::min();
     /// The time for the holder's first renewal.
     TimePoint startup = TimePoint::min();
-    Generation outdated_generation = 0;
   };
 
   Expiries& get_expiries(const proto::VolumeRecord& volume);

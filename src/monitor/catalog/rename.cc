@@ -2,30 +2,15 @@
 
 #include <algorithm>
 
-#include "monitor/catalog/export_sessions.h"
 #include "monitor/catalog/volume_record.h"
 
 namespace kobalt {
 namespace {
 
-constexpr int kMaxFormerNameCount = 16;
-
-Result<void> validate_rename(const ChangeDraft& draft, const proto::VolumeRecord& volume,
-                             const std::string& new_name) {
+Result<void> validate_rename(const ChangeDraft& draft, const std::string& new_name) {
   if (draft.find_volume(new_name) != nullptr) {
     return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists; choose another name",
                       new_name);
-  }
-  if (volume.is_attached() && !volume.is_shareable()) {
-    return {};
-  }
-  for (const std::string& member : {volume.holder(), volume.standby()}) {
-    if (!member.empty() && find_export_session(volume, member) == nullptr) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "volume '{}' is attached to {}, which knows it only by its name, as in "
-                        "release 0.1.0; upgrade and start that gateway, or detach the volume",
-                        volume.name(), member);
-    }
   }
   return {};
 }
@@ -56,10 +41,6 @@ void rename_origins(ChangeDraft& draft, const proto::VolumeRecord& parent) {
 }  // namespace
 
 void change_name(ChangeDraft& draft, proto::VolumeRecord& volume, const std::string& name) {
-  if (volume.former_names_size() == kMaxFormerNameCount) {
-    volume.mutable_former_names()->DeleteSubrange(0, 1);
-  }
-  volume.add_former_names(volume.name());
   volume.set_name(name);
   rename_origins(draft, volume);
 }
@@ -67,7 +48,7 @@ void change_name(ChangeDraft& draft, proto::VolumeRecord& volume, const std::str
 Result<proto::VolumeInfo> rename_volume(ChangeDraft& draft,
                                         const proto::RenameVolumeRequest& request) {
   const auto apply_name = [&](proto::VolumeRecord& volume) {
-    return validate_rename(draft, volume, request.new_name()).map([&] {
+    return validate_rename(draft, request.new_name()).map([&] {
       change_name(draft, volume, request.new_name());
     });
   };

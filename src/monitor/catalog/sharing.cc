@@ -40,16 +40,15 @@ Result<void> add_member(const ChangeDraft& draft, proto::VolumeRecord& volume,
   return {};
 }
 
-void assign_writer(const ChangeDraft& draft, proto::VolumeRecord& volume, const std::string& name) {
-  if (draft.is_finalized() && volume.writer() != name) {
+void assign_writer(proto::VolumeRecord& volume, const std::string& name) {
+  if (volume.writer() != name) {
     volume.set_previous_writer_generation(volume.writer_generation());
     volume.set_writer_generation(volume.generation());
   }
   volume.set_writer(name);
 }
 
-Result<void> remove_member(const ChangeDraft& draft, proto::VolumeRecord& volume,
-                           const std::string& name) {
+Result<void> remove_member(proto::VolumeRecord& volume, const std::string& name) {
   if (volume.holder() == name) {
     if (volume.is_attached()) {
       return make_error(ErrorCode::kInUse,
@@ -63,7 +62,7 @@ Result<void> remove_member(const ChangeDraft& draft, proto::VolumeRecord& volume
     volume.set_is_handover_requested(false);
     // A holder that is not attached may have interrupted writes, and must see who wrote last.
     if (volume.is_attached()) {
-      assign_writer(draft, volume, volume.holder());
+      assign_writer(volume, volume.holder());
     }
     end_export_sessions(volume);
   }
@@ -109,7 +108,7 @@ Result<void> record_export_settings(proto::VolumeRecord& volume, const std::stri
 
 Result<proto::VolumeInfo> leave_volume(ChangeDraft& draft, const proto::SharingRequest& request) {
   return edit_members(draft, request,
-                      [&](auto& volume) { return remove_member(draft, volume, request.holder()); });
+                      [&](auto& volume) { return remove_member(volume, request.holder()); });
 }
 
 Result<void> validate_handover(const proto::VolumeRecord& volume,
@@ -144,7 +143,7 @@ void assign_holder(const ChangeDraft& draft, proto::VolumeRecord& volume,
     volume.set_standby(volume.holder());
   }
   if (volume.standby().empty() || request.has_writes() || has_writer_yielded) {
-    assign_writer(draft, volume, request.holder());
+    assign_writer(volume, request.holder());
   }
   volume.set_holder(request.holder());
   volume.set_lock_id(request.lock_id());

@@ -62,19 +62,11 @@ void begin_attempt(ChangeDraft& draft, Members& members) {
   put_members(draft, members);
 }
 
-Result<void> validate_member(const ChangeDraft& draft, LeaseTable& leases,
-                             const proto::VolumeRecord& volume, const Members& others,
-                             std::uint64_t known_sequence) {
+Result<void> validate_member(const ChangeDraft& draft, const proto::VolumeRecord& volume,
+                             const Members& others, std::uint64_t known_sequence) {
   if (std::ranges::count(others, volume.volume_id(), &proto::VolumeRecord::volume_id) > 0) {
     return make_error(ErrorCode::kInvalidArgument, "volume '{}' is named more than once",
                       volume.name());
-  }
-  if (leases.is_holder_outdated(volume)) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "volume '{}' is attached to {}, which runs release 0.1.0 and cannot take part "
-        "in a snapshot of several volumes; upgrade it first",
-        volume.name(), volume.holder());
   }
   return check_not_superseded(draft, volume, known_sequence).and_then([&] {
     return check_ungrouped(volume);
@@ -84,7 +76,7 @@ Result<void> validate_member(const ChangeDraft& draft, LeaseTable& leases,
 }  // namespace
 
 Result<proto::CreateSnapshotGroupReply> create_snapshot_group(
-    ChangeDraft& draft, LeaseTable& leases, const proto::CreateSnapshotGroupRequest& request) {
+    ChangeDraft& draft, const proto::CreateSnapshotGroupRequest& request) {
   if (request.names_size() > kMaxGroupSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       "one point in time covers at most {} volumes, not {}", kMaxGroupSize,
@@ -97,12 +89,11 @@ Result<proto::CreateSnapshotGroupReply> create_snapshot_group(
     Result<proto::VolumeRecord> volume =
         name.and_then([&](const auto& parsed) { return load_volume(draft, parsed.volume); });
     const Result<void> added = volume.and_then([&](proto::VolumeRecord& loaded) {
-      return is_repeated ? Result<void>()
-                         : validate_member(draft, leases, loaded, members, request.known_sequence())
-                               .and_then([&] {
-                                 return add_snapshot(loaded, name->snapshot,
-                                                     request.created_unix_seconds());
-                               });
+      return is_repeated
+                 ? Result<void>()
+                 : validate_member(draft, loaded, members, request.known_sequence()).and_then([&] {
+                     return add_snapshot(loaded, name->snapshot, request.created_unix_seconds());
+                   });
     });
     if (!added) {
       return forward_error(added);

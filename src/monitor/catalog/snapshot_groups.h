@@ -22,7 +22,7 @@ inline constexpr int kMaxGroupSize = 64;
 
 /// Begins the first attempt. A failure leaves the draft unchanged.
 Result<proto::CreateSnapshotGroupReply> create_snapshot_group(
-    ChangeDraft& draft, LeaseTable& leases, const proto::CreateSnapshotGroupRequest& request);
+    ChangeDraft& draft, const proto::CreateSnapshotGroupRequest& request);
 
 /// Returns whether every volume has the attachment and the settings with which the attempt began.
 bool is_attempt_valid(const ChangeDraft& draft, VolumeId member_id);

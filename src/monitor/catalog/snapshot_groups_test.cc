@@ -16,8 +16,7 @@ class SnapshotGroupsTest : public CatalogFixture {
     request.mutable_names()->Add(names.begin(), names.end());
     request.set_request_token(state.get_sequence());
     request.set_known_sequence(state.get_sequence());
-    return commit_edit(
-        [&](ChangeDraft& draft) { return create_snapshot_group(draft, leases, request); });
+    return commit_edit([&](ChangeDraft& draft) { return create_snapshot_group(draft, request); });
   }
 };
 

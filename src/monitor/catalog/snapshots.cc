@@ -60,15 +60,6 @@ Result<proto::SnapshotRecord*> load_ready_snapshot(const ChangeDraft& draft, con
   });
 }
 
-/// Returns whether the name of `volume` may have denoted another volume before a rename or a move
-/// to the trash.
-bool is_name_reused(const ChangeDraft& draft, const proto::VolumeRecord& volume) {
-  return !volume.former_names().empty() ||
-         std::ranges::any_of(draft.get_state().get_volumes(), [&](const auto& entry) {
-           return entry.first != volume.volume_id() && has_had_name(entry.second, volume.name());
-         });
-}
-
 /// Like update_volume. `edit` also receives the name of the request's snapshot.
 template <typename Edit>
 Result<proto::VolumeInfo> update_snapshots(ChangeDraft& draft,
@@ -285,9 +276,7 @@ Result<proto::Empty> cache_content_id(ChangeDraft& draft,
     return make_error(ErrorCode::kInvalidArgument, "content_id has {} bytes, expected {}",
                       request.content_id().size(), kContentIdBytes);
   }
-  Result<proto::VolumeRecord> volume = check_finalized(draft, "caching a content id").and_then([&] {
-    return load_volume(draft, "", request.volume_id());
-  });
+  Result<proto::VolumeRecord> volume = load_volume(draft, "", request.volume_id());
   if (!volume) {
     return forward_error(volume);
   }
@@ -311,12 +300,6 @@ Result<proto::AttachVolumeReply> attach_snapshot(const ChangeDraft& draft,
   const Result<proto::SnapshotRecord*> snapshot = load_ready_snapshot(draft, request, volume);
   if (!snapshot) {
     return forward_error(snapshot);
-  }
-  if (request.is_name_saved() && is_name_reused(draft, volume)) {
-    return make_error(
-        ErrorCode::kNotFound,
-        "'{}' may have named another volume's snapshot when it was attached; attach it again",
-        request.name());
   }
   proto::AttachVolumeReply reply;
   reply.set_was_clean(true);
@@ -357,9 +340,7 @@ void record_holder_progress(ChangeDraft& draft, const proto::VolumeRecord& volum
     release_unused_origins(draft, updated);
   } else if (has_flatten_failed) {
     updated.set_is_flattening(false);
-    if (draft.is_finalized()) {
-      updated.set_flatten_failure(progress.flatten_failure());
-    }
+    updated.set_flatten_failure(progress.flatten_failure());
   }
   updated.set_settings_revision(updated.settings_revision() + 1);
   draft.put_volume(std::move(updated));

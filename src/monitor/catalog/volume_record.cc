@@ -9,11 +9,11 @@
 #include "base/mutation.h"
 #include "base/shell_word.h"
 #include "monitor/catalog/export_sessions.h"
+#include "protocol/messages/import_methods.h"
 
 namespace kobalt {
 namespace {
 
-constexpr int kMaxRecentTokens = 16;
 constexpr std::size_t kMaxQuotedBytes = 256;
 constexpr std::size_t kMaxHolderBytes = 255;
 
@@ -103,6 +103,23 @@ Result<void> check_ungrouped(const proto::VolumeRecord& volume) {
   return {};
 }
 
+Result<void> check_no_import_marker(const proto::VolumeRecord& volume) {
+  if (std::ranges::none_of(volume.snapshots(), [](const proto::SnapshotRecord& snapshot) {
+        return snapshot.info().name() == kImportMarker;
+      })) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "an import into volume '{0}' is incomplete; if that has stopped, {2}`kobalt "
+                    "snapshot rollback {0}@{1}` and `kobalt snapshot delete {0}@{1}` restore the "
+                    "earlier content",
+                    volume.name(), kImportMarker,
+                    volume.holder().empty()
+                        ? ""
+                        : fmt::format("`kobalt volume detach {} --force --gateway {}`, ",
+                                      volume.name(), quote_shell_word(volume.holder())));
+}
+
 Result<void> check_no_import(const proto::VolumeRecord& volume) {
   if (!volume.importer().empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -121,7 +138,7 @@ Result<void> check_no_import(const proto::VolumeRecord& volume) {
         "`kobalt volume detach {0} --force --gateway {2}` restores the earlier content",
         volume.name(), volume.holder(), quote_shell_word(volume.holder()));
   }
-  return {};
+  return check_no_import_marker(volume);
 }
 
 proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume) {
@@ -159,6 +176,7 @@ proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume) {
   if (volume.has_trash()) {
     *info.mutable_trash() = volume.trash();
   }
+  info.set_command_sequence(volume.command_sequence());
   info.set_group_attempt_id(volume.snapshot_group().attempt_id());
   info.set_is_holder_behind(volume.is_attached() &&
                             volume.applied_revision() != volume.settings_revision());
@@ -193,13 +211,7 @@ Result<void> check_not_superseded(const ChangeDraft& draft, const proto::VolumeR
 void record_command(ChangeDraft& draft, proto::VolumeRecord& volume, std::uint64_t request_token) {
   volume.set_command_sequence(draft.get_next_sequence());
   draft.add_command(request_token);
-  auto& tokens = *volume.mutable_recent_tokens();
-  if (draft.is_finalized()) {
-    tokens.Clear();
-  } else if (request_token != 0) {
-    tokens.Add(request_token);
-    tokens.erase(tokens.begin(), tokens.end() - std::min(tokens.size(), kMaxRecentTokens));
-  }
+  volume.clear_recent_tokens();
 }
 
 Result<proto::VolumeInfo> update_volume(ChangeDraft& draft, const VolumeCommand& command,

@@ -44,7 +44,9 @@ Result<void> check_detached(const proto::VolumeRecord& volume);
 /// snapshot group.
 Result<void> check_ungrouped(const proto::VolumeRecord& volume);
 
-/// Fails while the volume's layers include those of an uncommitted import.
+/// Fails while the volume has the snapshot kImportMarker.
+Result<void> check_no_import_marker(const proto::VolumeRecord& volume);
+/// Also fails while the volume's layers include those of an uncommitted import.
 Result<void> check_no_import(const proto::VolumeRecord& volume);
 
 proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume);

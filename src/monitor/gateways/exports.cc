@@ -40,23 +40,19 @@ Result<void> check_identity(const proto::VolumeRecord& volume, LeaseTable& lease
   return {};
 }
 
-/// Adds the record of a session that began without access tokens.
-void add_legacy_record(const ChangeDraft& draft, proto::VolumeRecord& volume,
-                       const proto::OpenExportRequest& request) {
-  begin_export_session(draft, volume, request.gateway().name(), request.gateway().lock_id());
-  if (proto::ExportRecord* record = find_export_session(volume, request.gateway().name())) {
-    record->clear_first_session_id();
-    record->set_protocol(proto::PROTOCOL_NBD);
-    record->set_legacy_name(volume.name());
-    record->set_tcp_address(request.legacy_tcp_address());
-    record->set_has_legacy_tcp_name(!request.legacy_tcp_address().empty());
-  }
+/// Adds the record of an attachment that release 0.1.0 has stored, which has none.
+void add_missing_record(const ChangeDraft& draft, proto::VolumeRecord& volume,
+                        const proto::GatewayIdentity& gateway) {
+  begin_export_session(draft, volume, gateway.name(), gateway.lock_id());
+  proto::ExportRecord* record = find_export_session(volume, gateway.name());
+  record->clear_first_session_id();
+  record->set_protocol(proto::PROTOCOL_NBD);
 }
 
 Result<proto::OpenExportReply> grant_access(ChangeDraft& draft, proto::VolumeRecord& volume,
                                             const proto::OpenExportRequest& request) {
   if (find_export_session(volume, request.gateway().name()) == nullptr) {
-    add_legacy_record(draft, volume, request);
+    add_missing_record(draft, volume, request.gateway());
   }
   proto::OpenExportReply reply;
   if (proto::ExportRecord* record = find_export_session(volume, request.gateway().name())) {

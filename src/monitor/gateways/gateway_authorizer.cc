@@ -95,11 +95,6 @@ Result<void> GatewayAuthorizer::check_credential(const Caller& caller, bool has_
                       "permission denied: credential {:016x} of gateway {} is revoked",
                       caller.credential_id, revocation->gateway_name());
   }
-  // The previous release knows no grants.
-  if (!state_.is_finalized()) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "the role gateway needs `kobalt cluster finalize-upgrade` first");
-  }
   if (!has_own_name) {
     return make_error(ErrorCode::kPermissionDenied,
                       "permission denied: credential {:016x} was issued for another gateway name",
@@ -173,10 +168,9 @@ bool GatewayAuthorizer::allows_attach(const ChangeDraft& draft, const proto::Vol
 
 Result<void> GatewayAuthorizer::permit_attach(ChangeDraft& draft,
                                               const proto::GatewayAccessRequest& request) {
-  const Result<void> finalized = check_finalized(draft, "a gateway's credential");
   if (is_snapshot_name(request.name())) {
     return describe_snapshot(draft, request.name()).and_then([&](const auto& snapshot) {
-      return finalized ? add_snapshot_grant(draft, request, snapshot) : finalized;
+      return add_snapshot_grant(draft, request, snapshot);
     });
   }
   const TimePoint now = loop_.get_time();
@@ -185,12 +179,10 @@ Result<void> GatewayAuthorizer::permit_attach(ChangeDraft& draft,
     absl::erase_if(permits_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
   }
   return load_volume(draft, request.name()).and_then([&](const proto::VolumeRecord& volume) {
-    return (finalized ? check_not_superseded(draft, volume, request.known_sequence()) : finalized)
-        .map([&] {
-          permits_[{compute_gateway_id(request.gateway_name()), volume.volume_id()}] = {
-              request.gateway_name(), request.mode(), volume.command_sequence(),
-              now + kPermitDuration};
-        });
+    return check_not_superseded(draft, volume, request.known_sequence()).map([&] {
+      permits_[{compute_gateway_id(request.gateway_name()), volume.volume_id()}] = {
+          request.gateway_name(), request.mode(), volume.command_sequence(), now + kPermitDuration};
+    });
   });
 }
 
@@ -220,9 +212,7 @@ Result<void> revoke_gateway(ChangeDraft& draft, const proto::GatewayRevocation& 
     return make_error(ErrorCode::kInvalidArgument, "credential {:016x} was not issued for {}",
                       exempt_id, quote_text(revocation.gateway_name()));
   }
-  Result<void> validity = check_finalized(draft, "a revocation").and_then([&] {
-    return validate_holder(revocation.gateway_name());
-  });
+  Result<void> validity = validate_holder(revocation.gateway_name());
   if (!validity || draft.has_command(revocation.request_token())) {
     return validity;
   }

@@ -64,14 +64,12 @@ void DiskPolicy::update_disks(ChangeDraft& draft) {
         impaired_server_ids_.size() < kMaxImpairedServers) {
       impaired_server_ids_.push_back(server_id);
     }
-    if (tracker_.is_up(server_id) && view.report_epoch != 0 && draft.is_finalized() &&
+    if (tracker_.is_up(server_id) && view.report_epoch != 0 &&
         draft.find_entry(server_id) != nullptr) {
       update_record(draft, server_id);
     }
   }
-  if (draft.is_finalized()) {
-    update_automatic_drains(draft, disk_count);
-  }
+  update_automatic_drains(draft, disk_count);
 }
 
 void DiskPolicy::assess_absent_disks() {
@@ -374,10 +372,7 @@ Result<proto::Empty> DiskPolicy::set_goal(ChangeDraft& draft,
     }
     const bool needs_room =
         request.goal() != proto::DISK_GOAL_USE && disk->partition_count() > 0 && !is_given_up;
-    return check_finalized(draft, "changing a disk")
-        .and_then([&] {
-          return check_not_superseded(subject, previous.sequence(), request.known_sequence());
-        })
+    return check_not_superseded(subject, previous.sequence(), request.known_sequence())
         .and_then([&] {
           return needs_room
                      ? validate_drain(draft, server_id, request.disk_id(), kNearlyFullFraction)

@@ -52,7 +52,7 @@ Result<void> validate_checked_disks(const proto::ServerRecord& record,
 
 /// Returns whether a recovery may have lost all registrations of the server.
 bool may_registration_be_lost(const ChangeDraft& draft, ServerId server_id) {
-  return draft.find_entry(server_id) == nullptr && draft.get_state().is_finalized() &&
+  return draft.find_entry(server_id) == nullptr &&
          spans_recovery(0, draft.get_state().get_map().epoch);
 }
 
@@ -108,7 +108,6 @@ Result<void> validate_uniqueness(const ClusterState& state, const ServerTracker&
                       "server_id={} is in use by the server at {}; stop it or choose another id",
                       server_id, entry->address);
   }
-  // A server of release 0.1.0 does not make this check itself.
   const DiskStates& known_disks = state.get_servers().at(server_id).disks();
   if (entry->address != request.address() && !known_disks.empty() &&
       std::ranges::find_first_of(known_disks, request.disks(), {}, &proto::DiskState::disk_id,
@@ -192,9 +191,6 @@ void save_positions(ChangeDraft& draft, const ServerTracker& tracker, ServerId s
 }
 
 void save_outage_times(ChangeDraft& draft, const ServerTracker& tracker, ServerId server_id) {
-  if (!draft.get_state().is_finalized()) {
-    return;
-  }
   if (const proto::OutageTimes times = tracker.build_outage_times(server_id);
       times.SerializeAsString() !=
       draft.find_record(server_id)->outage_times().SerializeAsString()) {
@@ -319,11 +315,9 @@ Result<proto::RegisterServerReply> register_server(ChangeDraft& draft, const Ser
       disk.set_log_position(std::max(disk.log_position(), seen->log_position()));
     }
   }
-  if (draft.is_finalized()) {
-    record.set_machine_id(request.machine_id());
-    *record.mutable_disk_paths() = request.disk_paths();
-    record_removed_disks(record, previous->disks());
-  }
+  record.set_machine_id(request.machine_id());
+  *record.mutable_disk_paths() = request.disk_paths();
+  record_removed_disks(record, previous->disks());
   record.set_was_stopped_cleanly(reply.was_stopped_cleanly());
   record.set_is_stopped_cleanly(record.is_stopped_cleanly() && is_mutated("r10_keep_stop_mark"));
   draft.put_entry(server_id, {.address = request.address(),

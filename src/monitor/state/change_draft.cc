@@ -210,15 +210,6 @@ void ChangeDraft::retain_copies(PartitionId partition_id, const PartitionRow& ro
   }
 }
 
-Result<void> check_finalized(const ChangeDraft& draft, std::string_view operation) {
-  if (draft.is_finalized()) {
-    return {};
-  }
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "{} requires a finalized upgrade; run `kobalt cluster finalize-upgrade`",
-                    operation);
-}
-
 Result<void> check_not_superseded(const std::string& subject, std::uint64_t command_sequence,
                                   std::uint64_t known_sequence) {
   if (command_sequence > known_sequence) {

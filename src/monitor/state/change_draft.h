@@ -149,9 +149,6 @@ inline Result<void> check_enabled(const ChangeDraft& draft, Feature feature,
   return check_enabled(draft.get_version(), feature, operation);
 }
 
-/// Fails with kFailedPrecondition until the upgrade is finalized. `operation` begins the message.
-Result<void> check_finalized(const ChangeDraft& draft, std::string_view operation);
-
 /// Fails with kConflict if a command has changed `subject` after the sender read `known_sequence`.
 Result<void> check_not_superseded(const std::string& subject, std::uint64_t command_sequence,
                                   std::uint64_t known_sequence);

@@ -108,9 +108,8 @@ void StatusService::sample_progress() {
 }
 
 bool StatusService::has_unsaved_progress() const {
-  return sources_.state.is_finalized() &&
-         progress_.get_progress().value_or(proto::RebuildProgress()).copied_bytes() !=
-             sources_.state.get_rebuild_progress().copied_bytes();
+  return progress_.get_progress().value_or(proto::RebuildProgress()).copied_bytes() !=
+         sources_.state.get_rebuild_progress().copied_bytes();
 }
 
 void StatusService::save_progress(ChangeDraft& draft) const {
@@ -128,10 +127,9 @@ proto::ClusterStatus StatusService::build_status(std::uint64_t check_round) {
   *status.mutable_upgrade() = sources_.releases.build_status();
   if (const auto progress = progress_.get_progress(); progress && !status.is_fully_replicated()) {
     proto::RebuildProgress& shown = *status.mutable_rebuild() = *progress;
-    if (const auto& saved = sources_.state.get_rebuild_progress(); sources_.state.is_finalized()) {
-      shown.set_copied_bytes(std::min(shown.copied_bytes(), saved.copied_bytes()));
-      shown.set_done_fraction(std::min(shown.done_fraction(), saved.done_fraction()));
-    }
+    const proto::RebuildProgress& saved = sources_.state.get_rebuild_progress();
+    shown.set_copied_bytes(std::min(shown.copied_bytes(), saved.copied_bytes()));
+    shown.set_done_fraction(std::min(shown.done_fraction(), saved.done_fraction()));
   }
   if (std::ranges::any_of(sources_.state.get_map().servers, [this](const auto& server) {
         return server.second.weight > 0 && links_.awaits_verification(server.first);
@@ -209,14 +207,6 @@ proto::CheckStopReply StatusService::check_stop(const ServerIdSet& server_ids,
     if (const std::optional<HostPort> address =
             parse_host_port(map.servers.at(server_id).address)) {
       hosts.push_back(address->host);
-    }
-    // Release 0.1.0 formats a disk that has missed an incarnation of its server.
-    if (!sources_.state.is_finalized() && sources_.state.get_partition_count(server_id) > 0 &&
-        sources_.tracker.get_view(server_id).has_absent_disk()) {
-      reply.set_objection(
-          fmt::format("server {} has an absent disk, which the previous release would format; wait "
-                      "until the disk has returned or has been rebuilt",
-                      server_id));
     }
   }
   if (const ServerIdSet stopped_ids = add_servers_in_maintenance(server_ids);

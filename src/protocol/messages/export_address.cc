@@ -93,9 +93,8 @@ Result<void> apply_export_settings(proto::ExportRecord& record,
   if (settings.has_protocol()) {
     record.set_protocol(settings.protocol());
   }
-  if (settings.has_tcp_address() && settings.tcp_address() != record.tcp_address()) {
+  if (settings.has_tcp_address()) {
     record.set_tcp_address(settings.tcp_address());
-    record.set_has_legacy_tcp_name(false);
   }
   if (!record.tcp_address().empty() && record.tcp_name().empty()) {
     record.set_tcp_name(settings.proposed_tcp_name());

@@ -23,19 +23,16 @@ TEST(ExportAddressTest, SocketPathFitsForLongestDirectory) {
   EXPECT_EQ(get_export_socket_path(1, record).size(), sizeof(sockaddr_un::sun_path) - 1);
 }
 
-TEST(ExportAddressTest, AnotherTcpAddressKeepsTheSecretNameAndDropsTheLegacyName) {
+TEST(ExportAddressTest, AnotherTcpAddressKeepsTheSecretName) {
   proto::ExportRecord record;
   record.set_tcp_address("192.0.2.1:1");
-  record.set_has_legacy_tcp_name(true);
   proto::ExportSettings settings;
   settings.set_proposed_tcp_name("first");
   ASSERT_TRUE(apply_export_settings(record, settings));
-  EXPECT_TRUE(record.has_legacy_tcp_name());
 
   settings.set_proposed_tcp_name("second");
   settings.set_tcp_address("192.0.2.1:2");
   ASSERT_TRUE(apply_export_settings(record, settings));
-  EXPECT_FALSE(record.has_legacy_tcp_name());
   EXPECT_EQ(format_export_address(1, record), "nbd://192.0.2.1:2/first");
 }
 

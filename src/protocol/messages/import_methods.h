@@ -6,6 +6,9 @@
 
 namespace kobalt {
 
+/// The snapshot that exists while an import runs on a cluster without Feature::kAtomicImport.
+inline constexpr const char* kImportMarker = "kobalt-incomplete-import";
+
 // Served by the leading monitor. See monitor/catalog/imports.h.
 
 inline constexpr Method<proto::ImportRequest, proto::VolumeInfo> kBeginImport{157};

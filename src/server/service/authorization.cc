@@ -27,7 +27,7 @@ Result<void> authorize_unrestricted(const ReplicaContext& context, const Caller&
                                     const ChunkKey& key, Generation generation) {
   const ClusterView& view = context.view;
   // The caller could obtain the next generation by attaching, so its I/O need not wait for the
-  // monitors' push, or for the next heartbeat if they run release 0.1.0.
+  // monitors' push.
   const bool is_obtainable =
       generation <= std::uint64_t{view.get_issued_generation(key.volume_id)} + 1 ||
       view.is_deleted(key.volume_id);
