@@ -15,3 +15,7 @@ change while a server is unfenced. The import waits for `settled_layer`, as a sn
 **Cost.** Old and new blocks need space together. Each abort uses one of a volume's 1,023 nested rollbacks.
 
 **Tests.** `tests/cluster/test_atomic_imports.py`.
+
+**Before an upgrade is finalized,** the catalog cannot hold an import's state, and a warning was no fix. Refusing delta files then would stop a standby's nightly
+import for the whole upgrade. So the importer takes the snapshot `kobalt-incomplete-import`, which 0.2.0 understands, and deletes it after its last write.
+It rolls back to it after a failure, and upgraded monitors refuse attaches and snapshots while it exists.

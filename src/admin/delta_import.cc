@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "admin/content_ids.h"
+#include "admin/import_marker.h"
 #include "admin/import_transaction.h"
 #include "admin/snapshots.h"
 #include "protocol/access_policy.h"
@@ -54,6 +55,7 @@ struct AttachedImport {
   const DeltaHeader& header;
   const VolumeReference& reference;
   Volume& volume;
+  ImportMarker& marker;
   bool& is_committed;
   ContentIdRecorder recorder{access.get_session()};
 
@@ -61,21 +63,44 @@ struct AttachedImport {
     Session& session = access.get_session();
     return check_method_access(kBeginImport.id, session.get_runtime().get_credential().role)
         .and_then([&] { return list_snapshots(session, reference); })
-        .and_then([&](const proto::SnapshotList& snapshots) {
+        .and_then([&](proto::SnapshotList snapshots) {
+          const bool has_marker = !snapshots.snapshots().empty() &&
+                                  snapshots.snapshots().rbegin()->name() == kImportMarker;
+          if (has_marker) {
+            snapshots.mutable_snapshots()->RemoveLast();
+          }
           return check_catalog(snapshots)
               .and_then([&] { return check_base(snapshots); })
-              .and_then([&] { return can_import_atomically(session); })
-              .and_then([&](bool is_atomic) {
-                return is_atomic
+              .and_then([&] { return has_import_transactions(session); })
+              .and_then([&](bool has_transactions) {
+                return has_transactions && !has_marker
                            ? write_changes().and_then([&] { return commit_changes(snapshots); })
-                           : import_in_place();
+                           : import_with_marker(snapshots, has_marker);
               });
         });
   }
 
-  /// For a cluster without Feature::kAtomicImport.
-  Result<void> import_in_place() const {
-    return delta.apply_changes(transfer, volume)
+  /// A later file may have the same base, of which a raw import has taken no snapshot.
+  [[nodiscard]] bool should_keep_base(const proto::SnapshotList& snapshots) const {
+    return snapshots.snapshots().empty() && delta.has_matched_exact_base() &&
+           header.base_snapshot != header.snapshot;
+  }
+
+  Result<void> import_with_marker(const proto::SnapshotList& snapshots, bool has_marker) const {
+    Result<void> result;
+    // A marker that a command line of release 0.2.0 has ignored may have older content.
+    if (find_snapshot(snapshots, kImportMarker) != nullptr ||
+        (has_marker && delta.has_matched_exact_base())) {
+      result = delete_snapshot(access.get_session(), reference.select_snapshot(kImportMarker));
+    }
+    if (result && should_keep_base(snapshots)) {
+      result = create_snapshot(access, reference.select_snapshot(header.base_snapshot))
+                   .map(kIgnoreReply);
+    }
+    return result
+        .and_then([&] {
+          return marker.run_import([&] { return delta.apply_changes(transfer, volume); });
+        })
         .and_then([&] { return take_snapshot(); })
         .map_error([](Error error) {
           error.message += "; the import is incomplete, repeat it";
@@ -162,11 +187,8 @@ struct AttachedImport {
   }
 
   Result<void> commit_changes(const proto::SnapshotList& snapshots) const {
-    // A later file may have the same base, of which a raw import has taken no snapshot.
-    const bool keeps_base = snapshots.snapshots().empty() && delta.has_matched_exact_base() &&
-                            header.base_snapshot != header.snapshot;
     return commit_import(access.get_session(), reference, volume, header.snapshot,
-                         keeps_base ? header.base_snapshot : "")
+                         should_keep_base(snapshots) ? header.base_snapshot : "")
         .and_then([&](const proto::VolumeInfo& info) {
           is_committed = true;
           return wait_for_snapshots(access, reference).map([&] {
@@ -206,11 +228,17 @@ Result<void> import_delta(VolumeAccess& access, Transfer& transfer, const DeltaI
       })
       .and_then([&](const DeltaHeader& header) {
         bool is_committed = false;
-        const Result<void> result = access.use_volume(*reference, [&](Volume& volume) {
-          return AttachedImport{access, transfer,   input.name, *delta,
-                                header, *reference, volume,     is_committed}
+        ImportMarker marker(access, *reference);
+        auto request = access.get_session().make_request<proto::AttachVolumeRequest>(*reference);
+        request.set_is_import(true);
+        Result<void> result = access.use_attachment(request, [&](Volume& volume, const auto&) {
+          return AttachedImport{access,     transfer, input.name, *delta,      header,
+                                *reference, volume,   marker,     is_committed}
               .run_steps();
         });
+        if (const Result<void> restored = marker.restore_content(); !restored && !result) {
+          result.error().message += "; it could not be undone: " + restored.error().message;
+        }
         return is_committed ? access.get_session().warn_after_commit("The import", result) : result;
       });
 }

@@ -8,16 +8,9 @@
 
 namespace kobalt {
 
-Result<bool> can_import_atomically(Session& session) {
-  return fetch_cluster_version(session).map([&](ClusterVersion version) {
-    const bool is_atomic = is_enabled(version, Feature::kAtomicImport);
-    if (!is_atomic) {
-      session.get_front_end().show_warning(
-          "Imports are not atomic until `kobalt cluster finalize-upgrade`. If this one is "
-          "interrupted, repeat it before you use the volume.");
-    }
-    return is_atomic;
-  });
+Result<bool> has_import_transactions(Session& session) {
+  return fetch_cluster_version(session).map(
+      [&](ClusterVersion version) { return is_enabled(version, Feature::kAtomicImport); });
 }
 
 Result<void> begin_import(VolumeAccess& access, const VolumeReference& reference,

@@ -8,8 +8,8 @@ namespace kobalt {
 
 // The holder's side of monitor/catalog/imports.h. `attached` is its attachment of `reference`.
 
-/// Returns whether the cluster has the two functions below, and shows a warning otherwise.
-Result<bool> can_import_atomically(Session& session);
+/// Returns whether the cluster has the two functions below. Otherwise see ImportMarker.
+Result<bool> has_import_transactions(Session& session);
 
 /// The writes that follow are discarded unless commit_import succeeds.
 Result<void> begin_import(VolumeAccess& access, const VolumeReference& reference,

@@ -56,6 +56,20 @@ Result<void> VolumeAccess::use_volume(const VolumeReference& reference, Work wor
       [&](Volume& volume, const proto::VolumeInfo& /*info*/) { return work(volume); });
 }
 
+Result<std::uint64_t> VolumeAccess::check_last_writer(const VolumeReference& reference) {
+  const Result<proto::StateSequence> known = session_.call_monitor(kGetSequence, {});
+  return known.and_then([&](const auto& /*known*/) { return session_.fetch_volume(reference); })
+      .and_then([&](const proto::VolumeInfo& info) -> Result<std::uint64_t> {
+        if (!info.writer().empty() && info.writer() != holder_name_) {
+          return make_error(ErrorCode::kInUse, "{} has used the volume", info.writer());
+        }
+        if (!info.holder().empty()) {
+          return make_error(ErrorCode::kInUse, "the volume is attached to {}", info.holder());
+        }
+        return known->sequence();
+      });
+}
+
 Result<void> VolumeAccess::use_attachment(const proto::AttachVolumeRequest& request,
                                           DescribedWork work) {
   LinuxEventLoop& loop = session_.get_loop();

@@ -35,6 +35,10 @@ class VolumeAccess {
   Result<void> use_volume(const VolumeReference& reference, Work work);
   Result<void> use_attachment(const proto::AttachVolumeRequest& request, DescribedWork work);
 
+  /// Fails if the volume is attached, or another client has used it since the workflow. A request
+  /// with the returned `known_sequence` fails if that has changed.
+  Result<std::uint64_t> check_last_writer(const VolumeReference& reference);
+
   /// Returns when `attached`, the workflow's attachment of `reference`, has at least `size_bytes`.
   Result<void> grow_volume(const VolumeReference& reference, const Volume& attached,
                            std::uint64_t size_bytes);

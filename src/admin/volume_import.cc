@@ -3,9 +3,11 @@
 #include <variant>
 
 #include "admin/delta_import.h"
+#include "admin/import_marker.h"
 #include "admin/import_transaction.h"
 #include "protocol/access_policy.h"
 #include "protocol/messages/monitor_methods.h"
+#include "transfer/backup_gpt.h"
 #include "transfer/converted_image.h"
 #include "transfer/delta_file.h"
 #include "transfer/image_format.h"
@@ -67,7 +69,7 @@ class Importer {
                 .and_then([&] {
                   return check_format(name, head->get_span(), to_byte_span(summary.tail));
                 })
-                .map([&] { warn_about_padding(name, summary.size_bytes); });
+                .and_then([&] { return adjust_for_padding(name, summary.size_bytes, volume); });
           });
     };
     return check_format(name, head->get_span(), {}).and_then([&] {
@@ -90,9 +92,7 @@ class Importer {
   Result<void> copy_image(const std::string& input_name, const ImageSource& image) {
     const std::uint64_t size_bytes = image.get_size_bytes();
     const auto copy_file = [&](Volume& volume, const proto::VolumeInfo& /*info*/) {
-      return import_raw_file(transfer_, image, volume).map([&] {
-        warn_about_padding(input_name, size_bytes);
-      });
+      return import_raw_file(transfer_, image, volume).and_then([&] { return adjust_for_padding(input_name, size_bytes, volume); });
     };
     return check_size(input_name, size_bytes).and_then([&] {
       return fill_new_volume(size_bytes, copy_file);
@@ -126,23 +126,28 @@ class Importer {
     return {};
   }
 
-  void warn_about_padding(const std::string& input_name, std::uint64_t size_bytes) const {
-    if (const std::uint64_t excess_bytes = size_bytes % kBlockBytes; excess_bytes != 0) {
-      session_.get_front_end().show_warning(fmt::format(
-          "{} has {} bytes, so the volume is padded with {} zero bytes to a multiple of {}. If the "
-          "image has a GPT, move its backup to the new end with `sgdisk -e` in the guest.",
-          input_name, size_bytes, kBlockBytes - excess_bytes, kBlockBytes));
+  Result<void> adjust_for_padding(const std::string& input_name, std::uint64_t size_bytes,
+                                  Volume& volume) const {
+    const std::uint64_t excess_bytes = size_bytes % kBlockBytes;
+    if (excess_bytes == 0) {
+      return {};
     }
+    return move_backup_gpt(transfer_, volume, size_bytes).map([&](bool has_moved) {
+      session_.get_front_end().show_warning(fmt::format(
+          "{} has {} bytes, so the volume is padded with {} zero bytes to a multiple of {}.{}",
+          input_name, size_bytes, kBlockBytes - excess_bytes, kBlockBytes,
+          has_moved ? " Its backup GPT was moved to the new end." : ""));
+    });
   }
 
   Result<VolumeReference> create_target_volume(std::uint64_t size_bytes) {
     auto request = session_.make_request<proto::CreateVolumeRequest>(options_.name);
     request.set_size_bytes(ByteRange{0, size_bytes}.align_to_blocks().size_bytes);
     return check_method_access(kCreateVolume.id, session_.get_runtime().get_credential().role)
-        .and_then([&] { return can_import_atomically(session_); })
-        .and_then([&](bool is_atomic) {
-          is_atomic_ = is_atomic;
-          request.set_importer(is_atomic ? access_.get_holder_name() : "");
+        .and_then([&] { return has_import_transactions(session_); })
+        .and_then([&](bool has_transactions) {
+          has_transactions_ = has_transactions;
+          request.set_importer(has_transactions ? access_.get_holder_name() : "");
           return session_.call_monitor(kCreateVolume, request);
         })
         .map(VolumeReference::from_volume);
@@ -154,21 +159,23 @@ class Importer {
       return forward_error(reference);
     }
     bool is_committed = false;
+    ImportMarker marker(access_, *reference);
     Result<void> result = access_.use_attachment(
         session_.make_request<proto::AttachVolumeRequest>(*reference),
         [&](Volume& volume, const proto::VolumeInfo& info) {
-          return fill(volume, info)
-              .and_then([&] {
-                return is_atomic_ ? commit_import(session_, *reference, volume).map(kIgnoreReply)
-                                  : Result<void>();
-              })
+          const auto write_content = [&] { return fill(volume, info); };
+          const auto commit = [&] {
+            return commit_import(session_, *reference, volume).map(kIgnoreReply);
+          };
+          return (has_transactions_ ? write_content().and_then(commit)
+                                    : marker.run_import(write_content))
               .map([&] { is_committed = true; });
         });
     if (is_committed) {
       return session_.warn_after_commit("The import", result);
     }
-    const Result<void> deleted =
-        retry_on_conflict([&] { return delete_partial_volume(*reference); });
+    const Result<void> deleted = marker.restore_content().and_then(
+        [&] { return retry_on_conflict([&] { return delete_partial_volume(*reference); }); });
     if (!deleted && deleted.error().code != ErrorCode::kNotFound) {
       result.error().message +=
           fmt::format("; volume '{}' is incomplete, delete it", reference->name);
@@ -178,28 +185,17 @@ class Importer {
 
   Result<void> delete_partial_volume(const VolumeReference& volume) {
     auto request = session_.make_request<proto::DeleteVolumeRequest>(volume);
-    // With this sequence, the deletion fails if the volume changes after it has been examined.
-    return session_.call_monitor(kGetSequence, {})
-        .and_then([&](const proto::StateSequence& known) {
-          request.set_known_sequence(known.sequence());
-          return session_.fetch_volume(volume);
-        })
-        .and_then([&](const proto::VolumeInfo& info) -> Result<void> {
-          if (!info.writer().empty() && info.writer() != access_.get_holder_name()) {
-            return make_error(ErrorCode::kInUse, "{} has used the volume", info.writer());
-          }
-          if (!info.holder().empty()) {
-            return make_error(ErrorCode::kInUse, "the volume is attached to {}", info.holder());
-          }
-          return session_.call_monitor(kDeleteVolume, request).map(kIgnoreReply);
-        });
+    return access_.check_last_writer(volume).and_then([&](std::uint64_t sequence) {
+      request.set_known_sequence(sequence);
+      return session_.call_monitor(kDeleteVolume, request).map(kIgnoreReply);
+    });
   }
 
   Session& session_;
   const ImportOptions& options_;
   VolumeAccess access_;
   Transfer transfer_;
-  bool is_atomic_ = false;
+  bool has_transactions_ = false;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shlex
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -47,7 +48,7 @@ class CommandLine:
         self._record.write_note(f"run `{command}`")
         try:
             result = subprocess.run(
-                [*self._prefix, *command.split()],
+                [*self._prefix, *shlex.split(command)],
                 capture_output=True,
                 text=True,
                 timeout=PROGRESS_TIMEOUT_SECONDS,

@@ -1,5 +1,6 @@
 """Volume and snapshot commands, each repeated until it has taken effect."""
 
+import shlex
 from pathlib import Path
 from typing import Any
 
@@ -99,7 +100,14 @@ class VolumeCommands:
         )
 
     def _release_volume(self, volume: str) -> None:
-        if self.get_volume(volume)["holder"]:
+        holder = self.get_volume(volume)["holder"]
+        # Only a command's holder name has a space. An incomplete import cannot be attached.
+        if holder and " " in holder:
+            self._command_line.run_command(
+                f"volume detach {volume} --force --gateway {shlex.quote(holder)}",
+                lambda: self.get_volume(volume)["holder"] != holder,
+            )
+        elif holder:
             self.attach_volume(volume, self._gateway, "--force")
             self.detach_volume(volume, self._gateway)
 
