@@ -44,8 +44,20 @@ class Kobalt:
         )
 
     def post_request(self, path: str, **body: object) -> Any:
-        """Tries the monitors in turn. The idempotency key makes the request take effect once."""
-        headers = {
+        return self.send_request(path, json.dumps(body).encode(), {})[0]
+
+    def change_volume(self, name: str, action: str, **body: object) -> Any:
+        """For a destructive request, which fails if the volume changes after this reads it."""
+        _, sequence = self.send_request(f"/v1/volumes?prefix={name}&limit=1", None, {})
+        path = f"/v1/volumes/{name}/{action}"
+        return self.send_request(path, json.dumps(body).encode(), {"Kobalt-Sequence": sequence})[0]
+
+    def send_request(self, path: str, body: bytes | None, headers: dict[str, str]) -> Any:
+        """Returns the response's body and sequence.
+
+        Tries the monitors in turn. The idempotency key makes the request take effect once.
+        """
+        headers = headers | {
             "Authorization": f"Bearer {self.token}",
             "Content-Type": "application/json",
             "Idempotency-Key": str(uuid.uuid4()),
@@ -53,10 +65,10 @@ class Kobalt:
         deadline = time.monotonic() + RETRY_SECONDS
         urls = itertools.cycle(self.urls)
         while True:
-            request = urllib.request.Request(next(urls) + path, json.dumps(body).encode(), headers)
+            request = urllib.request.Request(next(urls) + path, body, headers)
             try:
                 with self.opener.open(request, timeout=RETRY_SECONDS) as response:
-                    return json.load(response)
+                    return json.load(response), response.headers["Kobalt-Sequence"]
             except urllib.error.HTTPError as error:
                 if error.code not in (429, 503) or time.monotonic() > deadline:
                     raise RuntimeError(json.load(error)["error"]["message"]) from None
@@ -93,7 +105,7 @@ class ControlPanel:
                 {"migrate_uri": f"tcp://{address}", "listen_address": address},
                 libvirt.VIR_MIGRATE_LIVE,
             )
-        self.kobalt.post_request(f"/v1/volumes/{name}/detach", gateway=source, if_exists=True)
+        self.kobalt.change_volume(name, "detach", gateway=source, if_exists=True)
 
     def recover_vm(self, name: str, host: str) -> None:
         """The VM's previous host is fenced, so it need not really be dead."""
@@ -103,15 +115,12 @@ class ControlPanel:
         """The volume and its snapshots stay in the trash for a day."""
         if domain := self.find_domain(name, host):
             domain.destroy()
-        self.kobalt.post_request(f"/v1/volumes/{name}/detach", gateway=host, if_exists=True)
-        self.kobalt.post_request(f"/v1/volumes/{name}/trash", if_exists=True)
+        self.kobalt.change_volume(name, "detach", gateway=host, if_exists=True)
+        self.kobalt.change_volume(name, "trash", if_exists=True)
 
     def start_domain(self, name: str, host: str, force: bool) -> None:
-        attachment = self.kobalt.post_request(
-            f"/v1/volumes/{name}/attach",
-            gateway=host,
-            force=force,
-            may_exist=True,
+        attachment = self.kobalt.change_volume(
+            name, "attach", gateway=host, force=force, may_exist=True
         )
         if not self.find_domain(name, host):
             path = urllib.parse.unquote(attachment["address"].partition("?socket=")[2])

@@ -18,18 +18,23 @@ request needs a new key. A caller must not half-close its connection.
 
 **Tests.** `test_late_copy_*` and `test_change_*` in `tests/cluster/test_api_retries.py`.
 
-**Open.** A request that a proxy or the network delivers late, on a connection that still seems open, acts on a later
-volume of that name unless a copy with the same key has had a final response. The expected failure
-`test_delayed_deletion_spares_a_later_volume` shows it. The monitor receives the same bytes at the same time as for a new
+**The second half.** A request that a proxy or the network delivers late, on a connection that still seems open, acted on a later
+volume of that name unless a copy with the same key has had a final response. The monitor receives the same bytes at the same time as for a new
 request, so it cannot refuse one and execute the other. Three remedies were examined:
 
 - Requiring a key. The test's `lost_key` case has one and still deletes the later volume, because the caller went on
   without repeating that key.
 - Refusing a request whose connection or first byte is older than the volume. A proxy that queues requests connects only
   when it forwards them, and pooled connections would be refused wrongly.
-- Requiring the volume's id, or a sequence that the caller has read. That would work, but it refuses every present
-  caller, and removes the changes by name that the API promises.
+- Requiring the volume's id. It does not protect a volume's later writes from a rollback, or its later attachment from a detach.
 
-**Remaining, by the code and not reproduced.** A plain attach or a detach has no sequence, so it runs
-late if the monitor pauses between the check and the system call that sends it. A concurrent copy with a key can take
-effect between a refusal and its recording, before the caller gets that refusal.
+**Second fix.** A destructive request sends back the `Kobalt-Sequence` of a response, which becomes the `known_sequence` of its command.
+The leader's transaction compares it, and nobody reads a newer one. It refuses every caller of 0.2.0; a mode for old tokens would have kept the bug.
+A sequence above the leader's is refused too, or a large constant would switch the check off.
+
+A gateway stops serving before its detach reaches a transaction, so the leader's check would come too late. The gateway itself compares the volume's
+id and the sequence at which its session began. Comparing the volume's last command there instead would refuse a command that the leader
+sends again after the gateway's restart, because resuming an export is a command. The first version refused the repetition of a forced attach for that
+reason. Now a repetition continues if its first copy passed the check and the volume still has that attachment.
+
+**Cost.** One more query of the leader for each request, and two for a destructive one. Tests: `tests/cluster/test_api_sequences.py`.

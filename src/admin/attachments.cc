@@ -69,6 +69,8 @@ Result<void> end_snapshot_access(Session& session, const AttachmentOptions& opti
     return {};
   }
   proto::GatewayAccessRequest request = make_access_request(session, options);
+  // The gateway's own detach is a later command, so `start_sequence` is the only condition.
+  request.clear_known_sequence();
   request.set_start_sequence(start_sequence);
   request.set_is_forced(options.is_forced);
   const auto reply = session.call_monitor(kEndSnapshotAccess, request);
@@ -113,7 +115,9 @@ Result<proto::ExportInfo> request_export(Session& session, const AttachmentOptio
   if (options.protocol) {
     request.set_protocol(*options.protocol);
   }
-  if (options.is_forced || is_snapshot_name(options.name)) {
+  if (const std::optional<std::uint64_t> known_sequence = session.get_known_sequence()) {
+    request.set_known_sequence(*known_sequence);
+  } else if (options.is_forced || is_snapshot_name(options.name)) {
     // Read here, because a paused or cut-off gateway may proceed after this command has ended.
     const Result<proto::StateSequence> known = session.call_monitor(kGetSequence, {});
     if (!known) {
@@ -179,6 +183,7 @@ Result<void> detach_volume(Session& session, const AttachmentOptions& options) {
   proto::GatewayCommand command;
   command.mutable_detach()->set_volume_name(options.name);
   command.mutable_detach()->set_start_sequence(options.start_sequence);
+  command.mutable_detach()->set_volume_id(options.volume_id);
   command.mutable_detach()->set_detach_token(session.get_loop().generate_random());
   const auto request_detach = [&] {
     return run_gateway_command(session, get_gateway_name(session, options), command)

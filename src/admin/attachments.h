@@ -23,6 +23,7 @@ struct AttachmentOptions {
   std::uint64_t attach_token = 0;
   /// See DetachExportRequest.
   std::uint64_t start_sequence = 0;
+  VolumeId volume_id = 0;
 };
 
 /// Makes a gateway export a volume, or a snapshot read-only.

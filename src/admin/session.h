@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -89,6 +90,10 @@ class Session {
                                     : get_loop().generate_random() | 1U;
   }
 
+  /// While it is set, a command fails with kConflict if its volume has changed after `sequence`.
+  void set_known_sequence(std::optional<std::uint64_t> sequence) { known_sequence_ = sequence; }
+  [[nodiscard]] std::optional<std::uint64_t> get_known_sequence() const { return known_sequence_; }
+
   /// Returns a request about `name`, with a new `request_token` if its type has that field.
   template <typename Request>
   [[nodiscard]] Request make_request(const std::string& name) const {
@@ -96,6 +101,11 @@ class Session {
     request.set_name(name);
     if constexpr (requires { request.request_token(); }) {
       request.set_request_token(take_request_token());
+    }
+    if constexpr (requires { request.known_sequence(); }) {
+      if (known_sequence_) {
+        request.set_known_sequence(*known_sequence_);
+      }
     }
     return request;
   }
@@ -179,6 +189,7 @@ class Session {
   std::function<Result<void>()> caller_check_;
   bool has_leader_replied_ = false;
   mutable std::uint64_t next_request_token_ = 0;
+  std::optional<std::uint64_t> known_sequence_;
 };
 
 /// For Result::map: converts a successful reply to Result<void>.

@@ -92,7 +92,9 @@ class Importer {
   Result<void> copy_image(const std::string& input_name, const ImageSource& image) {
     const std::uint64_t size_bytes = image.get_size_bytes();
     const auto copy_file = [&](Volume& volume, const proto::VolumeInfo& /*info*/) {
-      return import_raw_file(transfer_, image, volume).and_then([&] { return adjust_for_padding(input_name, size_bytes, volume); });
+      return import_raw_file(transfer_, image, volume).and_then([&] {
+        return adjust_for_padding(input_name, size_bytes, volume);
+      });
     };
     return check_size(input_name, size_bytes).and_then([&] {
       return fill_new_volume(size_bytes, copy_file);

@@ -176,7 +176,8 @@ class HttpListener::Connection : public std::enable_shared_from_this<Connection>
     http::request<http::string_body>& request = parser_->get();
     state_.handler({std::string(request.method_string()), std::string(request.target()),
                     std::move(request.body()), std::string(request[http::field::authorization]),
-                    std::string(request["Idempotency-Key"]), [this] { return is_abandoned(); }},
+                    std::string(request["Idempotency-Key"]), std::string(request[kSequenceHeader]),
+                    [this] { return is_abandoned(); }},
                    [&context = state_.context, self = shared_from_this()](auto response) mutable {
                      // The move makes the listener's thread the one that destroys the connection.
                      asio::post(context, std::bind_front(&Connection::send_response,

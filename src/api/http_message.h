@@ -9,15 +9,18 @@
 
 namespace kobalt {
 
+inline constexpr const char* kSequenceHeader = "Kobalt-Sequence";
+
 struct HttpRequest {
   /// In upper case.
   std::string method;
   /// The path and the query, as they were sent.
   std::string target;
   std::string body;
-  /// The values of two headers, or empty.
+  /// The values of three headers, or empty.
   std::string authorization;
   std::string idempotency_key;
+  std::string known_sequence;
   /// Returns whether the connection is closed or half-closed. It may be called on any thread, until
   /// the ResponseCallback is called or destroyed.
   std::function<bool()> is_abandoned;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "api/cluster_operations.h"
+#include "api/preconditions.h"
 #include "api/retries.h"
 #include "api/volume_operations.h"
 
@@ -31,7 +32,7 @@ HttpResponse run_operation(const std::string& operation_id, const ApiCall& call)
     call.session.set_next_request_token(request_token);
     return get_operations().at(operation_id)(call);
   };
-  Result<HttpResponse> response = track_outcome(call, [&] {
+  const auto run_attempts = [&] {
     Result<HttpResponse> result = run_attempt();
     if (const std::optional<ErrorCode> code = get_error_code(result);
         (code == ErrorCode::kInUse || code == ErrorCode::kFailedPrecondition) &&
@@ -39,8 +40,8 @@ HttpResponse run_operation(const std::string& operation_id, const ApiCall& call)
       result = run_attempt();
     }
     return result;
-  });
-  return response ? std::move(*response) : make_error_response(response.error());
+  };
+  return run_with_sequence(operation_id, call, [&] { return track_outcome(call, run_attempts); });
 }
 
 }  // namespace kobalt

@@ -13,6 +13,7 @@
 #include "admin/snapshots.h"
 #include "admin/trash.h"
 #include "admin/volumes.h"
+#include "api/preconditions.h"
 #include "base/content_hash.h"
 #include "protocol/messages/access_methods.h"
 
@@ -202,6 +203,10 @@ Result<void> record_attachment(const ApiCall& call, std::string_view stage,
 Result<CallProgress> compare_attachment(const ApiCall& call, const proto::VolumeInfo& volume) {
   return has_stage(call, kStartedStage).and_then([&](bool has_started) -> Result<CallProgress> {
     if (!has_started) {
+      // The recorded attachment must be one that the caller has seen.
+      if (const Result<void> unchanged = check_volume_unchanged(call, volume); !unchanged) {
+        return forward_error(unchanged);
+      }
       return record_token(
                  call, derive_stage_token(call, kStartedStage),
                  {derive_stage_token(call, format_target_stage(volume)),

@@ -8,6 +8,7 @@
 #include "admin/snapshot_groups.h"
 #include "admin/snapshots.h"
 #include "admin/trash.h"
+#include "api/preconditions.h"
 #include "api/request_parser.h"
 #include "api/retries.h"
 #include "base/layers.h"
@@ -172,6 +173,7 @@ Result<HttpResponse> refuse_superseded_attach(const std::string& name) {
 /// Clears `options.is_forced`. The earlier attach may have failed after it had taken the volume, so
 /// its fence is confirmed.
 Result<void> drop_force(const ApiCall& call, CallProgress progress, AttachmentOptions& options) {
+  call.session.set_known_sequence(std::nullopt);
   if (!std::exchange(options.is_forced, false) || progress == CallProgress::kCompleted) {
     return {};
   }
@@ -194,12 +196,14 @@ bool has_conflicting_attachment(const proto::VolumeInfo& volume, const Attachmen
 Result<proto::ExportInfo> attach_and_confirm_token(const ApiCall& call, CallProgress progress,
                                                    const AttachmentOptions& options) {
   Result<proto::ExportInfo> info = attach_volume(call.session, options);
+  if (!info) {
+    return tl::unexpected(classify_gateway_conflict(call, info.error()));
+  }
   if (!options.may_exist || call.get_flag("may_exist") || options.is_migrating ||
       progress == CallProgress::kCompleted) {
     return info;
   }
-  const auto volume =
-      info.and_then([&](const auto& /*info*/) { return call.session.fetch_volume(options.name); });
+  const Result<proto::VolumeInfo> volume = call.session.fetch_volume(options.name);
   if (!volume) {
     return forward_error(volume);
   }
@@ -262,9 +266,30 @@ Result<HttpResponse> run_attach(const ApiCall& call, CallProgress progress) {
   });
 }
 
+/// A gateway's restart is a command on the volume, but must not end a pending forced attach. So a
+/// repetition that finds the attachment of its first copy continues with `current_sequence`.
+Result<HttpResponse> continue_forced_attach(const ApiCall& call, std::uint64_t current_sequence) {
+  return call.session.fetch_volume(call.get_string("name"))
+      .and_then(std::bind_front(check_no_later_session, std::cref(call)))
+      .and_then([&] {
+        call.session.set_known_sequence(current_sequence);
+        return run_attach(call, CallProgress::kPending);
+      });
+}
+
 Result<HttpResponse> handle_attach(const ApiCall& call) {
-  Result<HttpResponse> response =
-      track_progress(call, [&](CallProgress progress) { return run_attach(call, progress); });
+  const bool is_forced = call.get_flag("force");
+  // Read before the progress, which it must not be later than.
+  const Result<proto::StateSequence> current =
+      is_forced ? call.session.call_monitor(kGetSequence, {}) : proto::StateSequence();
+  if (!current) {
+    return forward_error(current);
+  }
+  Result<HttpResponse> response = track_progress(call, [&](CallProgress progress) {
+    return is_forced && progress == CallProgress::kPending
+               ? continue_forced_attach(call, current->sequence())
+               : run_attach(call, progress);
+  });
   if (get_error_code(response) != ErrorCode::kInUse) {
     return response;
   }
@@ -298,27 +323,58 @@ Result<std::string> select_detached_gateway(const ApiCall& call) {
   return volume.map([](const proto::VolumeInfo& info) { return info.holder(); });
 }
 
-Result<void> run_detach(const ApiCall& call, CallProgress progress) {
-  const std::string name = get_target_name(call);
-  // The monitors record no attachment of a snapshot, so `progress` does not reveal a later one.
-  const Result<std::uint64_t> start_sequence =
-      progress == CallProgress::kPending && is_snapshot_name(name) ? fetch_start_sequence(call) : 0;
-  if (!start_sequence) {
-    return forward_error(start_sequence);
+/// Returns the options with which a gateway spares an export that the caller has not seen.
+Result<AttachmentOptions> build_detach_options(const ApiCall& call, CallProgress progress) {
+  AttachmentOptions options{.name = get_target_name(call),
+                            .is_forced = call.get_flag("force"),
+                            .start_sequence = call.session.get_known_sequence().value_or(0) + 1};
+  const bool is_pending = progress == CallProgress::kPending;
+  if (is_snapshot_name(options.name)) {
+    // `progress` does not reveal a later attachment of a snapshot.
+    return !is_pending ? options : fetch_start_sequence(call).map([&](std::uint64_t sequence) {
+      options.start_sequence = std::min(options.start_sequence, sequence);
+      return options;
+    });
   }
-  const Result<bool> was_attached = record_detach_start(call);
+  return call.session.fetch_volume(options.name).and_then([&](const proto::VolumeInfo& volume) {
+    options.volume_id = volume.volume_id();
+    // The first copy has passed the check, and may have changed the volume itself.
+    return (is_pending ? Result<void>() : check_volume_unchanged(call, volume)).map([&] {
+      return options;
+    });
+  });
+}
+
+Result<void> request_detach(const ApiCall& call, CallProgress progress,
+                            const AttachmentOptions& options) {
+  Result<void> result = detach_volume(call.session, options);
+  const std::optional<ErrorCode> code = get_error_code(result);
+  if (code == ErrorCode::kFenced) {
+    // The first copy may have ended the attachment that preceded this one.
+    return progress == CallProgress::kPending && is_snapshot_name(options.name)
+               ? Result<void>()
+               : make_error(ErrorCode::kConflict, "{}", result.error().message);
+  }
+  // Only the leader's refusal of a forced detach is final.
+  if (code == ErrorCode::kConflict && !options.is_forced) {
+    result.error().code = ErrorCode::kUnavailable;
+  }
+  return result;
+}
+
+Result<void> run_detach(const ApiCall& call, CallProgress progress) {
+  Result<AttachmentOptions> options = build_detach_options(call, progress);
+  const Result<bool> was_attached =
+      options.and_then([&](const auto& /*options*/) { return record_detach_start(call); });
   const Result<void> result =
       was_attached.and_then([&](bool /*value*/) { return select_detached_gateway(call); })
-          .and_then([&](const auto& gateway_name) {
-            return detach_volume(call.session, {.name = name,
-                                                .gateway_name = gateway_name,
-                                                .is_forced = call.get_flag("force"),
-                                                .start_sequence = *start_sequence});
+          .and_then([&](const std::string& gateway_name) {
+            options->gateway_name = gateway_name;
+            return request_detach(call, progress, *options);
           });
   const bool is_tolerated = get_error_code(result) == ErrorCode::kNotFound &&
                             (call.get_flag("if_exists") || was_attached.value_or(false));
-  const bool is_reattached = *start_sequence != 0 && get_error_code(result) == ErrorCode::kFenced;
-  return is_tolerated || is_reattached ? Result<void>() : result;
+  return is_tolerated ? Result<void>() : result;
 }
 
 Result<HttpResponse> handle_detach(const ApiCall& call) {

@@ -11,6 +11,7 @@ import jsonschema
 from dev_cluster import REPOSITORY_DIRECTORY, TIMEOUT_SECONDS
 
 DESCRIPTION_TEXT = (REPOSITORY_DIRECTORY / "src/api/openapi.json").read_text()
+SEQUENCE_HEADER = "Kobalt-Sequence"
 
 
 def convert_nullable(node):
@@ -26,6 +27,13 @@ def find_operation(method, path):
         if re.fullmatch(re.sub("{.*?}", "[^/]*", pattern), path.partition("?")[0]):
             return operations.get(method.lower())
     return None
+
+
+def is_destructive(method, path, body):
+    parameters = (find_operation(method, path) or {}).get("parameters", [])
+    names = {parameter.get("$ref", "").rpartition("/")[2] for parameter in parameters}
+    is_forced = isinstance(body, dict) and body.get("force")
+    return "sequence" in names or ("sequence_if_forced" in names and is_forced)
 
 
 def validate_response(operation, response):
@@ -47,6 +55,7 @@ class ApiClient:
         self.headers = {"Authorization": f"Bearer {self.settings['token']}"}
         self.successful_operation_ids = set()
         self.verify_flags = ssl.VERIFY_DEFAULT
+        self._first_sequences = {}
 
     def open_connection(self):
         address = urllib.parse.urlsplit(self.url).netloc
@@ -56,11 +65,29 @@ class ApiClient:
         context.verify_flags |= self.verify_flags
         return http.client.HTTPSConnection(address, timeout=TIMEOUT_SECONDS, context=context)
 
+    def fetch_sequence(self):
+        return self.send_request("GET", "/v1/volumes/absent").headers[SEQUENCE_HEADER]
+
+    def build_headers(self, method, path, body=None, headers=None):
+        """Omits a header of None.
+
+        A destructive request gets the current sequence, and its repetition that of the first copy.
+        """
+        headers = self.headers | (headers or {})
+        if SEQUENCE_HEADER not in headers and is_destructive(method, path, body):
+            key = headers.get("Idempotency-Key")
+            identity = (method, path, repr(body), key)
+            if key is None or identity not in self._first_sequences:
+                self._first_sequences[identity] = self.fetch_sequence()
+            headers[SEQUENCE_HEADER] = self._first_sequences[identity]
+        return {name: value for name, value in headers.items() if value is not None}
+
     def start_request(self, method, path, body=None, headers=None):
         """Returns the connection. A `body` of bytes is sent as it is."""
+        headers = self.build_headers(method, path, body, headers)
         connection = self.open_connection()
         text = body if body is None or isinstance(body, bytes) else json.dumps(body)
-        connection.request(method, path, text, self.headers | (headers or {}))
+        connection.request(method, path, text, headers)
         return connection
 
     def send_request(self, method, path, body=None, headers=None):

@@ -7,7 +7,7 @@ import uuid
 
 import nbd
 import pytest
-from api_client import ApiClient
+from api_client import SEQUENCE_HEADER, ApiClient
 from dev_cluster import BLOCK_BYTES, MIB, wait_until
 from test_api_retries import send_half_closed
 from verified_load import VerifiedLoad, connect_nbd, read_range
@@ -42,6 +42,10 @@ def run_interrupted(cluster, api, victims, request, commit="first", **body):
 
     def try_request():
         response = api.send_request(*arguments)
+        # A gateway that resumes the volume changes it, so the caller reads the sequence again.
+        if response.status == 412 and victims == GATEWAY_NAMES:
+            arguments[-1][SEQUENCE_HEADER] = api.fetch_sequence()
+            return False
         assert response.status < 400 or response.status == 503, (request, response.json)
         return response.status < 400 and response.json
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import nbd
 import pytest
-from api_client import ApiClient
+from api_client import SEQUENCE_HEADER, ApiClient
 from dev_cluster import MIB, wait_until
 from verified_load import NEW_BLOCK, connect_nbd, read_range, wait_for_export, write_range
 
@@ -88,12 +88,13 @@ def test_late_copy_with_may_exist_creates_nothing(cluster, api):
 
 def send_half_closed(cluster, api, method, path, body=None, headers=None):
     """Returns the response's status."""
+    headers = api.build_headers(method, path, body, headers)
     with contextlib.closing(api.open_connection()) as connection:
         connection.connect()
         # The request and the FIN arrive in one segment, even if SIGSTOP is delivered late.
         connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
         cluster.pause_processes("monitor-1")
-        connection.request(method, path, body and json.dumps(body), api.headers | (headers or {}))
+        connection.request(method, path, body and json.dumps(body), headers)
         # SSLSocket.shutdown would discard the TLS state.
         socket.socket.shutdown(connection.sock, socket.SHUT_WR)
         cluster.resume_processes("monitor-1")
@@ -144,7 +145,10 @@ def test_repetition_after_503_spares_a_later_target(cluster, api):
     create_targets()
 
     statuses = [api.send_request(*request, KEY_HEADER).status for request in requests]
-    assert statuses == [404] * (len(requests) - 2) + [200, 200]
+    assert statuses == [404] * (len(requests) - 2) + [200, 412]
+    # The resized volume is the same one, but has had later snapshots.
+    headers = KEY_HEADER | {SEQUENCE_HEADER: api.fetch_sequence()}
+    assert api.send_request(*requests[-1], headers).status == 200
     assert api.list_names("/v1/volumes") == ["deleted", "disk", "kept", "trashed"]
     assert api.list_names("/v1/volumes/kept/snapshots") == ["base", "origin"]
     assert api.list_names("/v1/trash") == ["purged", "restored"]
@@ -178,10 +182,11 @@ def test_change_without_a_key_is_not_executed_once_its_caller_has_left(start_clu
     leader_index = cluster.get_names("monitor").index(leader_name)
     api.url = api.settings["urls"][leader_index - 1]
     paused_names = (leader_name, *cluster.get_names("etcd"))
+    headers = {SEQUENCE_HEADER: api.fetch_sequence()}
     with contextlib.ExitStack() as stack:
         cluster.pause_processes(*paused_names)
         connections = [
-            stack.enter_context(contextlib.closing(api.start_request(*request)))
+            stack.enter_context(contextlib.closing(api.start_request(*request, None, headers)))
             for request in (("DELETE", "/v1/volumes/disk"), ("POST", "/v1/volumes/attached/detach"))
         ]
         # The monitor reads the requests, and waits for a leader.

@@ -52,7 +52,7 @@ class ExportTable {
       return 0;
     }
     const proto::LocalExport& state = exports_.at(key)->get_state();
-    return key.snapshot_layer ? state.attach_sequence() : state.record().session_id();
+    return key.snapshot_layer ? state.attach_sequence() : state.record().first_session_id();
   }
   [[nodiscard]] std::optional<proto::ExportInfo> describe_export(const ExportKey& key) const;
   [[nodiscard]] std::vector<proto::ExportInfo> list_exports() const;

@@ -55,13 +55,15 @@ void MonitorChannel::select_next_monitor() {
   leader_index_ = next == active_indexes_.end() ? active_indexes_.front() : *next;
 }
 
-void MonitorChannel::start_call(MethodId method_id, std::string request, RequestEncoder encoder,
-                                Duration timeout, Callback<Message> callback) {
+void MonitorChannel::start_call(MethodId method_id, bool is_command, std::string request,
+                                RequestEncoder encoder, Duration timeout,
+                                Callback<Message> callback) {
   const CallId call_id = ++last_call_id_;
   Call& call = calls_.try_emplace(call_id, context_.loop).first->second;
   call.method_id = method_id;
   call.request = std::move(request);
   call.encoder = std::move(encoder);
+  call.is_command = is_command;
   call.is_reading_sequence = call.encoder != nullptr;
   call.deadline = context_.loop.get_time() + timeout;
   call.callback = std::move(callback);
@@ -77,7 +79,7 @@ void MonitorChannel::send_attempt(CallId call_id) {
   // After the sequence is read, so that any command that follows the caller's timeout supersedes
   // this one.
   if (command_guard_ && !call.is_reading_sequence &&
-      (call.encoder || call.method_id == kCallGateway.id)) {
+      (call.is_command || call.method_id == kCallGateway.id)) {
     if (const Result<void> awaited = command_guard_(); !awaited) {
       call.retry_timer.start(
           {}, [this, call_id, awaited] { finish_call(call_id, forward_error(awaited)); });

@@ -39,7 +39,8 @@ class MonitorChannel {
   void call_method(Method<Request, Reply> method, const Request& request, Duration timeout,
                    std::type_identity_t<Callback<Reply>> callback) {
     RequestEncoder encoder;
-    if constexpr (requires { request.known_sequence(); }) {
+    constexpr bool kIsCommand = requires { request.known_sequence(); };
+    if constexpr (kIsCommand) {
       if (!request.has_known_sequence()) {
         encoder = [copy = request](std::uint64_t known_sequence) mutable {
           copy.set_known_sequence(known_sequence);
@@ -47,12 +48,12 @@ class MonitorChannel {
         };
       }
     }
-    start_call(method.id, request.SerializeAsString(), std::move(encoder), timeout,
+    start_call(method.id, kIsCommand, request.SerializeAsString(), std::move(encoder), timeout,
                make_reply_parser<Reply>(std::move(callback)));
   }
 
-  /// Sets a check that precedes each attempt of a gateway's command, or of one whose sequence the
-  /// channel reads, and whose error ends the call. It tells whether the caller still waits.
+  /// Sets a check that precedes each attempt of a gateway's command, or of one with a
+  /// `known_sequence`, and whose error ends the call. It tells whether the caller still waits.
   void set_command_guard(CommandGuard guard) { command_guard_ = std::move(guard); }
 
   /// From now on, a monitor of an earlier version counts as unavailable, whatever it replies.
@@ -66,6 +67,7 @@ class MonitorChannel {
     explicit Call(EventLoop& loop) : retry_timer(loop) {}
 
     MethodId method_id = 0;
+    bool is_command = false;
     std::string request;
     /// Null unless the channel supplies `known_sequence`.
     RequestEncoder encoder;
@@ -78,8 +80,8 @@ class MonitorChannel {
     Timer retry_timer;
   };
 
-  void start_call(MethodId method_id, std::string request, RequestEncoder encoder, Duration timeout,
-                  Callback<Message> callback);
+  void start_call(MethodId method_id, bool is_command, std::string request, RequestEncoder encoder,
+                  Duration timeout, Callback<Message> callback);
   void set_addresses(const std::vector<std::string>& addresses);
   void select_next_monitor();
   void send_attempt(CallId call_id);

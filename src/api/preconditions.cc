@@ -1,0 +1,138 @@
+#include "api/preconditions.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "protocol/messages/monitor_methods.h"
+
+namespace kobalt {
+namespace {
+
+constexpr auto kDestructiveOperationIds = std::to_array<std::string_view>(
+    {"delete_volume", "trash_volume", "purge_volume", "rename_volume", "resize_volume",
+     "detach_volume", "delete_snapshot", "roll_back_volume", "detach_snapshot"});
+
+/// A change that has taken effect is not held back for longer by its response's sequence.
+constexpr Duration kSequenceTimeout = std::chrono::seconds(2);
+
+bool is_destructive(const std::string& operation_id, const ApiCall& call) {
+  return std::ranges::count(kDestructiveOperationIds, operation_id) > 0 ||
+         (operation_id == "attach_volume" && call.get_flag("force"));
+}
+
+HttpResponse make_response(Result<HttpResponse> result) {
+  return result ? std::move(*result) : make_error_response(result.error());
+}
+
+HttpResponse add_sequence(HttpResponse response, const Result<proto::StateSequence>& known) {
+  if (known) {
+    response.headers.emplace_back(kSequenceHeader, std::to_string(known->sequence()));
+  }
+  return response;
+}
+
+/// The sequence is read first, so it covers no change that the response lacks.
+HttpResponse run_query(const ApiCall& call, absl::FunctionRef<Result<HttpResponse>()> operation) {
+  const Result<proto::StateSequence> known = call.session.call_monitor(kGetSequence, {});
+  return known ? add_sequence(make_response(operation()), known)
+               : make_error_response(known.error());
+}
+
+HttpResponse finish_change(const ApiCall& call, Result<HttpResponse> result) {
+  return result ? add_sequence(std::move(*result),
+                               call.session.call_monitor(kGetSequence, {}, kSequenceTimeout))
+                : make_error_response(result.error());
+}
+
+HttpResponse run_destructive_change(const ApiCall& call,
+                                    absl::FunctionRef<Result<HttpResponse>()> operation) {
+  if (call.request.known_sequence.empty()) {
+    return make_error_response(
+        {ErrorCode::kFailedPrecondition,
+         "this request needs the header Kobalt-Sequence; GET the volume, and send back the value "
+         "of that response"},
+        HttpStatus::precondition_required);
+  }
+  std::uint64_t known_sequence = 0;
+  if (!absl::SimpleAtoi(call.request.known_sequence, &known_sequence)) {
+    return make_error_response({ErrorCode::kInvalidArgument,
+                                "the header Kobalt-Sequence must be the number from a response"});
+  }
+  call.session.set_known_sequence(known_sequence);
+  const absl::Cleanup clear_sequence = [&] { call.session.set_known_sequence(std::nullopt); };
+  Result<HttpResponse> result =
+      call.session.call_monitor(kGetSequence, {})
+          .and_then([&](const proto::StateSequence& current) -> Result<HttpResponse> {
+            if (known_sequence > current.sequence()) {
+              return make_error(ErrorCode::kConflict,
+                                "Kobalt-Sequence is {}, but the cluster has only reached {}",
+                                known_sequence, current.sequence());
+            }
+            return operation();
+          });
+  if (get_error_code(result) == ErrorCode::kConflict) {
+    return make_error_response(result.error(), HttpStatus::precondition_failed);
+  }
+  return finish_change(call, std::move(result));
+}
+
+Result<void> check_sequence(const ApiCall& call, const proto::VolumeInfo& volume,
+                            std::uint64_t command_sequence) {
+  const std::optional<std::uint64_t> known_sequence = call.session.get_known_sequence();
+  if (known_sequence && command_sequence > *known_sequence &&
+      !call.arguments.contains("snapshot")) {
+    return make_error(ErrorCode::kConflict,
+                      "another command changed volume '{}' at sequence={}, after known_sequence={}",
+                      volume.name(), command_sequence, *known_sequence);
+  }
+  return {};
+}
+
+}  // namespace
+
+HttpResponse run_with_sequence(const std::string& operation_id, const ApiCall& call,
+                               absl::FunctionRef<Result<HttpResponse>()> operation) {
+  if (operation_id == "get_description") {
+    return make_response(operation());
+  }
+  if (call.request.method == "GET") {
+    return run_query(call, operation);
+  }
+  return is_destructive(operation_id, call) ? run_destructive_change(call, operation)
+                                            : finish_change(call, operation());
+}
+
+Result<void> check_no_later_session(const ApiCall& call, const proto::VolumeInfo& volume) {
+  std::uint64_t latest_id = 0;
+  for (const auto& [gateway_name, session_id] : volume.session_ids()) {
+    latest_id = std::max(latest_id, session_id);
+  }
+  return check_sequence(call, volume, latest_id);
+}
+
+Result<void> check_volume_unchanged(const ApiCall& call, const proto::VolumeInfo& volume) {
+  // A leader of release 0.2.0 reports only the sessions.
+  return check_no_later_session(call, volume).and_then([&] {
+    return check_sequence(call, volume, volume.command_sequence());
+  });
+}
+
+Error classify_gateway_conflict(const ApiCall& call, Error error) {
+  if (error.code != ErrorCode::kConflict || !call.get_flag("force")) {
+    return error;
+  }
+  // The gateway may be running another command. A repetition with a key makes its own check.
+  const Result<proto::VolumeInfo> volume = call.session.fetch_volume(call.get_string("name"));
+  if (!volume || !call.session.get_known_sequence() ||
+      (volume->command_sequence() != 0 &&
+       (!call.request.idempotency_key.empty() || check_volume_unchanged(call, *volume)))) {
+    error.code = ErrorCode::kUnavailable;
+  }
+  return error;
+}
+
+}  // namespace kobalt
