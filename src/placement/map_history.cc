@@ -143,6 +143,9 @@ void MapHistory::commit_delta(const MapDelta& delta, std::string encoded_delta) 
   last_changed_partitions_.emplace().reserve(delta.changed_rows.size());
   for (const auto& [partition_id, row] : delta.changed_rows) {
     last_changed_partitions_->push_back(partition_id);
+    if (row_observer_) {
+      row_observer_(partition_id, row);
+    }
     unconfirmed_count_ -= map_.rows[partition_id].is_unconfirmed() ? 1 : 0;
     unconfirmed_count_ += row.is_unconfirmed() ? 1 : 0;
     map_.rows[partition_id] = row;

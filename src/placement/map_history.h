@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -15,6 +16,12 @@ namespace kobalt {
 /// servers and clients pass maps to each other as the *updates* that this class encodes.
 class MapHistory {
  public:
+  /// Runs for each row of a delta, while the map and get_row_change_epoch still describe the
+  /// previous one. The map has the delta's epoch.
+  using RowObserver = std::function<void(PartitionId partition_id, const PartitionRow& next_row)>;
+
+  void set_row_observer(RowObserver observer) { row_observer_ = std::move(observer); }
+
   /// Has epoch 0 and no rows until the first map is installed.
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] Epoch get_epoch() const { return map_.epoch; }
@@ -46,6 +53,11 @@ class MapHistory {
   /// epoch, the time is proportional to their number.
   [[nodiscard]] std::vector<PartitionId> list_changed_partitions(Epoch epoch) const;
 
+  /// Like get_row_change_epoch, for the incarnation of a server of the map.
+  [[nodiscard]] Epoch get_incarnation_change_epoch(ServerId server_id) const {
+    return incarnation_change_epochs_[server_id];
+  }
+
   /// Like get_row_change_epoch, but also counts a change of a member's incarnation.
   [[nodiscard]] Epoch get_member_change_epoch(PartitionId partition_id) const;
 
@@ -68,6 +80,7 @@ class MapHistory {
   std::size_t encoded_delta_bytes_ = 0;
   /// The encoding of `map_`, or empty until it is needed.
   mutable std::string encoded_map_;
+  RowObserver row_observer_;
 };
 
 }  // namespace kobalt
