@@ -24,4 +24,8 @@ clients died with it.
 | A revocation by release 0.2.0 has no boot id, so the path stayed and only pids protected it. | It counts as one under an unknown kernel, so the next attach there changes the path. A revocation without a socket's client has a reserved boot id, to tell the two apart. |
 | After `detach --force` and a reboot the path rightly stayed, but every process older than the runtime directory was refused. | That refusal applies only if a revoked client may run under the present kernel. |
 
+**Found by migrations with crashes.** A QEMU that exited before it had reconnected to a restarted gateway left a connection whose end
+nobody had seen. The path then changed on that machine, and the guest could not migrate back. QEMU never passes a socket on, so the
+gateway records that from the process's name, and its exit suffices.
+
 **Tests.** `test_access_tokens.py`, and `reconnect_stale_clients` with visible, invisible and passed clients. `export_sessions_test.cc`, and the model `spec/socket_paths.pml`.

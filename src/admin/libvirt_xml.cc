@@ -60,7 +60,7 @@ Result<std::string> format_libvirt_disk(const proto::VolumeInfo& volume) {
   }
   const std::string serial = format_disk_serial(volume.volume_id());
   if (address.starts_with('/')) {
-    return address.ends_with(kDeviceLinkExtension)
+    return get_address_protocol(address) == proto::PROTOCOL_DEVICE
                ? fmt::format(kBlockDisk, escape_attribute(address), serial)
                : fmt::format(kVhostUserDisk, escape_attribute(address));
   }

@@ -4,6 +4,7 @@
 #include <fmt/chrono.h>
 
 #include "base/units.h"
+#include "protocol/messages/export_address.h"
 
 namespace kobalt {
 
@@ -37,6 +38,9 @@ Json convert_to_json(const proto::VolumeInfo& volume) {
             {"holder", volume.holder().empty() ? Json() : Json(volume.holder())},
             {"sharer", volume.standby().empty() ? Json() : Json(volume.standby())},
             {"address", volume.address().empty() ? Json() : Json(volume.address())},
+            {"protocol", volume.address().empty()
+                             ? Json()
+                             : Json(get_protocol_name(get_address_protocol(volume.address())))},
             {"generation", volume.generation()},
             {"is_clean", volume.is_clean()},
             {"is_unverified", volume.is_unverified()},

@@ -1,5 +1,6 @@
 #include "transfer/converted_image.h"
 
+#include <absl/strings/str_replace.h>
 #include <libnbd.h>
 
 #include <algorithm>
@@ -60,9 +61,11 @@ Result<std::string> run_qemu_img(const Transfer& transfer, const InputFile& file
     return forward_error(outcome);
   }
   if (outcome->exit_status != 0 && outcome->exit_status != kLeakExitStatus) {
+    const std::string first_line =
+        outcome->error_output.substr(0, outcome->error_output.find('\n'));
     return make_error(ErrorCode::kInvalidArgument, "cannot import {} as {}: `qemu-img {}` says: {}",
                       file.get_name(), format, command,
-                      outcome->error_output.substr(0, outcome->error_output.find('\n')));
+                      absl::StrReplaceAll(first_line, {{path, file.get_name()}}));
   }
   return outcome->output;
 }

@@ -296,3 +296,23 @@ def test_socket_group_gets_the_volume_sockets_and_nothing_else(cluster, short_tm
         assert (stat.S_IMODE(path.stat().st_mode), path.stat().st_gid) == (0o660, group.gr_gid)
         for name in ("control.sock", "state"):
             assert Path(path.parent, "host", name).stat().st_mode & 0o077 == 0
+
+
+def test_qemu_that_exits_while_its_gateway_is_down_leaves_the_path(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, monitors=1, partitions=256)
+    uri = cluster.create_and_attach_volume(MIB)
+    command = [
+        *("qemu-system-x86_64", "-M", "none", "-nodefaults", "-display", "none", "-qmp", "stdio"),
+        *("-drive", f"if=none,format=raw,file={uri}"),
+    ]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as qemu:
+        try:
+            qemu.stdin.write(b'{"execute": "qmp_capabilities"}')
+            qemu.stdin.flush()
+            assert any(b"return" in line for line in qemu.stdout)
+            cluster.kill_processes("gateway-1")
+        finally:
+            qemu.kill()
+    cluster.start_processes("gateway-1")
+    cluster.run_kobalt("volume", "detach", "disk")
+    assert cluster.attach_volume("disk") == uri

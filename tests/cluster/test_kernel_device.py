@@ -43,6 +43,7 @@ def check_ext4_through_faults(cluster, host, directory):
         f'<source dev="{path}"/>'
         in cluster.run_kobalt("volume", "info", "disk", "--libvirt").stdout
     )
+    assert cluster.query_json("volume", "info", "disk")["protocol"] == "device"
     host.run_command(f"mount -t ext4 -o discard {path} /mnt && start_load && wait_for_rounds")
     # SIGSTOP makes sure that the kernel has unanswered requests at the crash.
     host.run_command("kill -STOP $gateway_pid && usleep 300000")
@@ -115,6 +116,12 @@ def check_migration_and_snapshot(cluster, host):
     assert host.run_command(f"md5sum <{snapshot_path}").split()[0] == expected_checksum
     assert host.run_command(f"blockdev --getro {snapshot_path}") == "1"
     host.run_command(f"dd if=/dev/zero bs=1M count=1 status=none | cmp - {path}")
+
+    host.run_command(f"exec 4<{snapshot_path} && stop_gateway KILL")
+    cluster.run_kobalt("volume", "resize", "moved", "--size", 2 * MIB)
+    host.run_command("start_gateway")
+    assert host.run_command("md5sum <&4").split()[0] == expected_checksum
+    wait_until(lambda: host.run_command(f"blockdev --getsize64 {path}") == str(2 * MIB), "growth")
 
 
 def test_kernel_device(cluster, host, tmp_path):

@@ -1,6 +1,7 @@
 """The examples of docs/libvirt.md, on hypervisors that are namespaces of this machine."""
 
 import contextlib
+import itertools
 import random
 import shlex
 import signal
@@ -10,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from dev_cluster import (
     GIB,
+    MIB,
     SECTOR_BYTES,
     run_command,
     wait_until,
@@ -17,6 +19,11 @@ from dev_cluster import (
 from gateway_support import get_examples
 from hypervisor import Hypervisor
 from kobalt_bench import guest
+
+FILE_DISK_XML = """
+    <disk type="file">
+      <driver name="qemu" type="raw"/><source file="{}"/><target dev="vda" bus="virtio"/>
+    </disk>"""
 
 
 def get_script(heading, index=0):
@@ -95,7 +102,8 @@ def test_guest_migrates_and_grows_while_gateways_crash(site):
     destination = add_hypervisor()
     migrate_command = get_script("Live migration", 1).splitlines()[0]
     migration_count = 0
-    while migration_count < 20:
+    for attempt_count in itertools.count():
+        assert attempt_count < 200, "too many migrations fail"
         destination.run_script(get_script("Live migration", 0))
         uris = shlex.join([destination.uri, "tcp://127.0.0.1", "--listen-address", "127.0.0.1"])
         script = migrate_command.replace("qemu+ssh://host-2/system", uris)
@@ -117,17 +125,18 @@ def test_guest_migrates_and_grows_while_gateways_crash(site):
             lambda expected=size_bytes: console.list_rounds()[-1] * SECTOR_BYTES == expected,
             "the disk grows",
         )
+        if migration_count == 20:
+            break
 
 
-def start_idle_domain(host, directory, attributes_to_remove=""):
+def start_idle_domain(host, directory, disk_xml):
     """The domain has no kernel, so only its firmware reads the disk, and only at its start."""
-    output = host.run_script("kobalt volume attach vm-1; kobalt volume info vm-1 --libvirt")
     (directory / "domain.xml").write_text(f"""
         <domain type="qemu">
           <name>vm-1</name>
           <memory unit="MiB">32</memory>
           <os><type arch="x86_64" machine="q35">hvm</type></os>
-          <devices>{output[output.index("<disk") :].replace(attributes_to_remove, "")}</devices>
+          <devices>{disk_xml}</devices>
         </domain>""")
     host.run_script(f"virsh create {directory}/domain.xml")
 
@@ -143,7 +152,10 @@ def test_gateway_grows_an_idle_disk_and_resumes_only_what_it_has_paused(
     cluster.create_volume("vm-1", GIB)
     with contextlib.ExitStack() as stack:
         host = Hypervisor(cluster, short_tmp_path, "host-1", stack)
-        start_idle_domain(host, tmp_path)
+        disk_xml = host.run_script(
+            "kobalt volume attach vm-1 >&2; kobalt volume info vm-1 --libvirt"
+        )
+        start_idle_domain(host, tmp_path, disk_xml)
         host.run_script("virsh suspend vm-1")
         host.stop_gateway(signal.SIGKILL)
         cluster.run_kobalt("volume", "resize", "vm-1", "--size", "2G")
@@ -156,10 +168,18 @@ def test_gateway_grows_an_idle_disk_and_resumes_only_what_it_has_paused(
         wait_until(lambda: get_capacity_bytes(host) == 3 * GIB, "the disk grows again")
         assert host.run_script("virsh domstate vm-1").strip() == "running"
 
-        # This guest would see the errors of a closed connection.
-        host.run_script("virsh destroy vm-1; kobalt volume detach vm-1")
-        start_idle_domain(host, tmp_path, 'error_policy="stop" rerror_policy="stop"')
-        cluster.run_kobalt("volume", "resize", "vm-1", "--size", "4G")
+        # A disk that was moved in has no error policy, so its guest would see a closed connection.
+        host.run_script("virsh destroy vm-1; kobalt volume detach vm-1; kobalt volume delete vm-1")
+        cluster.create_volume("vm-1", MIB)
+        contents = random.randbytes(MIB)
+        (tmp_path / "old.raw").write_bytes(contents)
+        start_idle_domain(host, tmp_path, FILE_DISK_XML.format(tmp_path / "old.raw"))
+        host.run_script(f"cd {tmp_path}\n" + get_script("Moving a running guest in"))
+        cluster.run_kobalt("volume", "resize", "vm-1", "--size", "2M")
         log_path = cluster.directory / "host-1.log"
         wait_until(lambda: "keeps the old size" in log_path.read_text(), "the warning")
-        assert get_capacity_bytes(host) == 3 * GIB
+        assert get_capacity_bytes(host) == MIB
+        host.run_script("virsh destroy vm-1; kobalt volume detach vm-1")
+        cluster.run_kobalt("volume", "export", "vm-1", tmp_path / "new.raw")
+        with (tmp_path / "new.raw").open("rb") as exported:
+            assert exported.read(MIB) == contents

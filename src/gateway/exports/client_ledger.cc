@@ -86,6 +86,7 @@ Result<void> ClientLedger::admit_client(const proto::ClientId& client) {
   if (record == nullptr) {
     record = clients.add_processes();
     *record->mutable_process() = client.process();
+    record->set_keeps_sockets(host_.keeps_sockets(client.process()));
   }
   record->set_connection_count(record->connection_count() + 1);
   // A process that reconnects by itself has not passed its earlier connections on.
@@ -154,7 +155,8 @@ bool ClientLedger::is_disposable() const {
 
 void ClientLedger::forget_exited_processes() {
   erase_records([&](const auto& record) {
-    return (record.open_count() == 0 || is_mutated("token_ignore_passed_socket")) &&
+    return (record.open_count() == 0 || record.keeps_sockets() ||
+            is_mutated("token_ignore_passed_socket")) &&
            !host_.is_running(record.process());
   });
 }

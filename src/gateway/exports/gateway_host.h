@@ -33,6 +33,10 @@ class GatewayHost {
 
   /// A zombie has exited. A process that cannot be seen counts as running.
   [[nodiscard]] virtual bool is_running(const proto::ProcessId& process) const = 0;
+  /// Returns whether the running process is a program that never passes a connection on.
+  [[nodiscard]] virtual bool keeps_sockets(const proto::ProcessId& /*process*/) const {
+    return false;
+  }
   /// Returns whether the process started before the runtime directory was created.
   [[nodiscard]] virtual bool predates_directory(const proto::ProcessId& process) const = 0;
 

@@ -191,6 +191,12 @@ bool LinuxHost::is_running(const proto::ProcessId& process) const {
   return pid == 0 || ::kill(pid, 0) == 0 || errno != ESRCH;
 }
 
+bool LinuxHost::keeps_sockets(const proto::ProcessId& process) const {
+  const std::string name = read_text_file(fmt::format("/proc/{}/comm", process.pid())).value_or("");
+  // In this order, because another process may have got the pid.
+  return (name.starts_with("qemu-system-") || name.starts_with("qemu-kvm")) && is_running(process);
+}
+
 bool LinuxHost::predates_directory(const proto::ProcessId& process) const {
   return process.pid() != 0 && process.start_time() < creation_time_;
 }

@@ -21,7 +21,7 @@ struct ProtocolDescription {
 constexpr std::array<ProtocolDescription, 3> kProtocols{{
     {proto::PROTOCOL_NBD, "nbd", ".sock"},
     {proto::PROTOCOL_VHOST_USER, "vhost-user", ".blk"},
-    {proto::PROTOCOL_DEVICE, "device", kDeviceLinkExtension},
+    {proto::PROTOCOL_DEVICE, "device", ".dev"},
 }};
 
 ProtocolDescription describe_protocol(proto::ExportProtocol protocol) {
@@ -53,6 +53,13 @@ std::string_view get_protocol_name(proto::ExportProtocol protocol) {
 std::optional<proto::ExportProtocol> parse_protocol_name(std::string_view name) {
   const auto* found = std::ranges::find(kProtocols, name, &ProtocolDescription::name);
   return found != kProtocols.end() ? std::optional(found->protocol) : std::nullopt;
+}
+
+proto::ExportProtocol get_address_protocol(std::string_view address) {
+  const auto* found = std::ranges::find_if(kProtocols, [&](const ProtocolDescription& description) {
+    return address.starts_with('/') && address.ends_with(description.path_extension);
+  });
+  return found != kProtocols.end() ? found->protocol : proto::PROTOCOL_NBD;
 }
 
 std::string get_export_socket_path(std::uint64_t access_token, const proto::ExportRecord& record) {
@@ -113,8 +120,9 @@ Result<void> apply_export_settings(proto::ExportRecord& record,
 
 Result<void> check_migration_protocol(proto::ExportProtocol protocol) {
   if (protocol == proto::PROTOCOL_VHOST_USER) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "a vhost-user guest cannot migrate; both sides need --protocol nbd");
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "a vhost-user guest cannot migrate; both sides need --protocol nbd or device");
   }
   return {};
 }

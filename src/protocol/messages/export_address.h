@@ -11,12 +11,11 @@
 
 namespace kobalt {
 
-/// Ends the address of an export with PROTOCOL_DEVICE.
-inline constexpr std::string_view kDeviceLinkExtension = ".dev";
-
 /// The names are those of the command line and the API.
 std::string_view get_protocol_name(proto::ExportProtocol protocol);
 std::optional<proto::ExportProtocol> parse_protocol_name(std::string_view name);
+/// `address` is a result of format_export_address.
+proto::ExportProtocol get_address_protocol(std::string_view address);
 
 // Guests keep addresses and serial numbers across upgrades, so these formats must never change.
 
