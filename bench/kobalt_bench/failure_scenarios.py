@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import itertools
 import math
+import os
 import signal
 import time
 from collections.abc import Sequence
@@ -221,6 +222,36 @@ def measure_absence(testbed: Testbed, workload: str, name: str) -> Result:
         Figure("missed", missed_bytes / 1e6, "MB"),
         Figure("transferred over missed", wire_bytes / missed_bytes, maximum=2),
         Figure("start to vote in every partition", vote_seconds, "s", maximum=MAX_VOTE_SECONDS),
+    ]
+    return build_result(name, run, figures)
+
+
+def measure_site_loss(testbed: Testbed, workload: str, name: str) -> Result:
+    """Kills the servers, the monitor and the etcd member of the leader's site, and starts them."""
+    cluster = testbed.cluster
+    site = cluster.find_leader()["site"]
+    processes = [
+        process
+        for role in ("etcd", "monitor", "server")
+        for process in cluster.list_processes(role)
+        if process["site"] == site
+    ]
+    faulty_ids = [process["id"] for process in processes if process["role"] == "server"]
+    initial_rows = cluster.query_json("map", "show")["partitions"]
+    with testbed.run_load(workload, faulty_ids) as run:
+        for process in processes:
+            os.kill(process["pid"], signal.SIGKILL)
+        loss_time = time.monotonic()
+        cluster.create_volume(f"site-loss-{workload}", "1G")
+        cluster.attach_volume(f"site-loss-{workload}")
+        attach_seconds = time.monotonic() - loss_time
+        time.sleep(SHORT_ABSENCE_SECONDS if testbed.options.short else ABSENCE_SECONDS)
+        cluster.run_dev_command("start", *(process["name"] for process in processes))
+        run.wait_until(Sample.is_healthy)
+    rows = zip(initial_rows, cluster.query_json("map", "show")["partitions"], strict=True)
+    figures = [
+        Figure("loss to a new attached volume", attach_seconds, "s"),
+        Figure("moved partitions", sum(before != after for before, after in rows), maximum=0),
     ]
     return build_result(name, run, figures)
 

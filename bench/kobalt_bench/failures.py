@@ -96,6 +96,10 @@ GROUPS = (
             "hung-disk": scenarios.measure_hung_disk,
         },
     ),
+    Group(
+        dataclasses.replace(SIX_SERVERS, arguments=("--sites", 3)),
+        {"kill-site": scenarios.measure_site_loss},
+    ),
     Group(FORTY_SERVERS, {**FAULTS, "kill-rack": scenarios.measure_rack_loss}),
     Group(SLOW_DISKS, {"disk-bound": scenarios.measure_kill}),
     Group(

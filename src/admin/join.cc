@@ -13,6 +13,7 @@
 #include "deploy/invitation.h"
 #include "deploy/service_access.h"
 #include "io/socket_address.h"
+#include "placement/topology.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -33,11 +34,18 @@ class Joiner {
         loop_(loop),
         options_(options),
         invitation_(std::move(invitation)),
-        config_path_(std::move(config_path)) {}
+        config_path_(std::move(config_path)) {
+    invitation_.config.site = options.site;
+  }
 
   Result<Services> set_up_role() {
     if (invitation_.role != PeerRole::kServer && !options_.disk_paths.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "--disk needs an invitation for a server");
+    }
+    if (!is_valid_label(options_.site)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--site needs at most {} bytes of UTF-8, without control characters",
+                        kMaxLabelBytes);
     }
     if (invitation_.role == PeerRole::kServer) {
       return set_up_server();
@@ -45,14 +53,23 @@ class Joiner {
     if (invitation_.role == PeerRole::kMonitor) {
       return set_up_monitor();
     }
-    return install_invitation(invitation_, config_path_).map([this](const ClusterConfig&) {
+    return install_invitation(invitation_, config_path_).map([this](const ClusterConfig& config) {
+      std::vector<std::string> arguments;
+      append_site(config, arguments);
       return get_base_role(invitation_.role) == PeerRole::kClient
-                 ? Services{make_service("kobalt-gateway", "kobalt-gateway", {})}
+                 ? Services{make_service("kobalt-gateway", "kobalt-gateway", arguments)}
                  : Services();
     });
   }
 
  private:
+  /// A configuration that existed before the join is not rewritten.
+  void append_site(const ClusterConfig& config, std::vector<std::string>& arguments) const {
+    if (!options_.site.empty() && options_.site != config.site) {
+      arguments.push_back("--site=" + options_.site);
+    }
+  }
+
   [[nodiscard]] Service make_service(std::string unit_name, const std::string& program,
                                      std::vector<std::string> arguments) const {
     arguments.insert(arguments.begin(), "--config=" + config_path_);
@@ -174,7 +191,10 @@ class Joiner {
     }
     return checked.and_then([&] { return check_address(address); })
         .and_then([this] { return install_invitation(invitation_, config_path_); })
-        .and_then([&](const ClusterConfig&) { return obtain_server_id(address, arguments); })
+        .and_then([&](const ClusterConfig& config) {
+          append_site(config, arguments);
+          return obtain_server_id(address, arguments);
+        })
         .map([&](std::uint32_t server_id) {
           arguments.push_back(fmt::format("--id={}", server_id));
           return Services{make_service(get_unit_name(server_id), "kobalt-server", arguments)};
@@ -192,9 +212,23 @@ class Joiner {
         return options_.server_id;
       });
     }
-    return (*session)
-        ->call_monitor(kReserveServerId, {})
+    return check_site(**session)
+        .and_then([&] { return (*session)->call_monitor(kReserveServerId, {}); })
         .map([](const proto::ReserveServerIdReply& reply) { return reply.server_id(); });
+  }
+
+  /// The monitors would refuse the registration of a new server that fails this check.
+  [[nodiscard]] Result<void> check_site(Session& session) const {
+    if (!options_.site.empty() || !session.get_config().site.empty()) {
+      return {};
+    }
+    return session.fetch_map().and_then([](const ClusterMap& map) -> Result<void> {
+      if (has_sites(map.servers)) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "a new server needs --site, because every server of the cluster has one");
+      }
+      return {};
+    });
   }
 
   /// Without an answer it succeeds: the monitors may need this server, which repeats the check.

@@ -15,6 +15,7 @@ struct JoinOptions {
   std::vector<std::string> disk_paths;
   std::string host = get_host_name();
   std::string rack;
+  std::string site;
   std::uint32_t server_id = 0;
   bool is_previous_machine_off = false;
   std::string etcd_directory = "/var/lib/kobalt/etcd";

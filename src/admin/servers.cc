@@ -1,13 +1,28 @@
 #include "admin/servers.h"
 
+#include <fmt/ranges.h>
+
+#include <set>
+#include <string_view>
+
 namespace kobalt {
 namespace {
 
-Result<std::vector<ServerId>> select_servers(Session& session, const ServerSelection& selection) {
-  if (selection.server_ids.empty() == selection.rack.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "give either server ids or --rack RACK");
-  }
+std::string describe_labels(const ServerSelection& selection) {
   if (selection.rack.empty()) {
+    return fmt::format("site \"{}\"", selection.site);
+  }
+  return fmt::format("rack \"{}\"{}", selection.rack,
+                     selection.site.empty() ? "" : fmt::format(" of site \"{}\"", selection.site));
+}
+
+Result<std::vector<ServerId>> select_servers(Session& session, const ServerSelection& selection) {
+  const bool has_labels = !selection.rack.empty() || !selection.site.empty();
+  if (selection.server_ids.empty() != has_labels) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "give either server ids or --rack RACK or --site SITE");
+  }
+  if (!has_labels) {
     return selection.server_ids;
   }
   const Result<proto::ListServersReply> reply = session.call_monitor(kListServers, {});
@@ -15,15 +30,23 @@ Result<std::vector<ServerId>> select_servers(Session& session, const ServerSelec
     return forward_error(reply);
   }
   std::vector<ServerId> server_ids;
+  std::set<std::string_view> sites;
   for (const proto::ServerStatus& server : reply->servers()) {
-    if (server.rack() == selection.rack) {
+    if ((selection.rack.empty() || server.rack() == selection.rack) &&
+        (selection.site.empty() || server.site() == selection.site)) {
       server_ids.push_back(static_cast<ServerId>(server.server_id()));
+      sites.insert(server.site());
     }
   }
   if (server_ids.empty()) {
     return make_error(ErrorCode::kNotFound,
-                      "no server is in rack \"{}\"; `kobalt server list` shows the racks",
-                      selection.rack);
+                      "no server is in {}; `kobalt server list` shows the racks and sites",
+                      describe_labels(selection));
+  }
+  sites.erase("");
+  if (sites.size() > 1) {
+    return make_error(ErrorCode::kInvalidArgument, "{} exists in the sites {}; add --site SITE",
+                      describe_labels(selection), fmt::join(sites, ", "));
   }
   return server_ids;
 }

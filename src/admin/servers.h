@@ -8,10 +8,11 @@
 
 namespace kobalt {
 
-/// Exactly one of the fields must be set.
+/// Has either ids or labels.
 struct ServerSelection {
   std::vector<ServerId> server_ids;
   std::string rack;
+  std::string site;
 };
 
 /// Starts or cancels the servers' drain, or starts their removal, and returns their ids. Changes

@@ -23,7 +23,9 @@ VolumeAccess::VolumeAccess(Session& session)
     : session_(session),
       holder_name_(
           fmt::format("kobalt command {} on {}", ::getpid(), session.get_config().gateway_name)),
-      client_(session.get_rpc_context(), {session.get_config().monitor_addresses, holder_name_}),
+      client_(session.get_rpc_context(), {session.get_config().monitor_addresses,
+                                          holder_name_,
+                                          {.site = session.get_config().site}}),
       progress_(session.get_front_end()),
       cancellation_(session.get_front_end().watch_cancellation(session.get_loop(),
                                                                [this] { handle_cancellation(); })),

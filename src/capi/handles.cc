@@ -31,7 +31,8 @@ kobalt_client::kobalt_client(std::unique_ptr<kobalt::ClusterRuntime> runtime,
       loop_(runtime_->get_loop()),
       agent_(*runtime_, "client " + holder_name),
       client_(runtime_->get_context(), {.monitor_addresses = config.monitor_addresses,
-                                        .holder_name = std::move(holder_name)}),
+                                        .holder_name = std::move(holder_name),
+                                        .tuning = {.site = config.site}}),
       fork_count_(get_fork_count()) {}
 
 bool kobalt_client::is_inherited() const { return fork_count_ != get_fork_count(); }

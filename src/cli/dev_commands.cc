@@ -45,6 +45,7 @@ Json convert_to_json(const DevLayout& layout, const std::vector<ProcessSpec>& pr
         {{"name", process.get_name()},
          {"role", get_role_name(process.role)},
          {"id", process.number},
+         {"site", layout.get_site(process)},
          {"pid", status.is_alive() ? Json(status.pid) : Json()},
          {"state", get_state_name(status)},
          {"address", process.port == 0 ? Json() : Json(layout.get_address(process.port))},
@@ -193,6 +194,7 @@ void add_settings_options(CLI::App& parser, DevSettings& settings) {
   add_count("--disks", settings.disk_count, 1, 64, "Disk files per server");
   add_size_option(parser, "--disk-size", settings.disk_bytes, "The size of each disk, from 64M");
   add_count("--racks", settings.rack_count, 0, kMaxDevServerCount, "Racks, filled in rotation");
+  add_count("--sites", settings.site_count, 0, 64, "Sites, filled in rotation");
   add_count("--monitors", settings.monitor_count, 1, 7, "Monitors, each with an etcd member");
   add_count("--gateways", settings.gateway_count, 0, 64, "Gateways");
   add_count("--partitions", settings.partition_count, 1, kMaxConfiguredPartitionCount,

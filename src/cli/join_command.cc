@@ -68,6 +68,7 @@ void add_join_command(const CommandGroup& cluster_group) {
   parser.add_option("--host", options->host, "Server: its machine (default: the host name)");
   parser.add_option("--rack", options->rack,
                     "Server: its rack (default with --id: its previous one)");
+  parser.add_option("--site", options->site, "This machine's site; a client's reads prefer it");
   add_count_option(parser, "--id", options->server_id, {1, UINT16_MAX},
                    "Server: its previous id, after a reinstallation (default: a new id)");
   parser

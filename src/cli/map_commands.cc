@@ -26,6 +26,7 @@ Json convert_to_json(const ClusterMap& map) {
                        {"address", server.address},
                        {"host", server.host},
                        {"rack", server.rack},
+                       {"site", server.site},
                        {"weight", server.weight},
                        {"incarnation", server.incarnation}});
   }
@@ -49,10 +50,11 @@ void print_map(const ClusterMap& map) {
   }
   fmt::print("Epoch {}: {} partitions, {} moving\n\n", map.epoch, map.rows.size(),
              std::ranges::count_if(map.rows, &PartitionRow::is_moving));
-  std::vector<TableRow> rows{{"ID", "ADDRESS", "HOST", "RACK", "WEIGHT", "REPLICAS"}};
+  std::vector<TableRow> rows{{"ID", "ADDRESS", "HOST", "RACK", "SITE", "WEIGHT", "REPLICAS"}};
   for (const auto& [server_id, server] : map.servers) {
     rows.push_back({std::to_string(server_id), server.address, server.host, server.rack,
-                    std::to_string(server.weight), std::to_string(replica_counts[server_id])});
+                    server.site, std::to_string(server.weight),
+                    std::to_string(replica_counts[server_id])});
   }
   print_table(rows);
 }
@@ -126,6 +128,7 @@ void add_simulate_command(const CommandGroup& group) {
       });
   parser.add_option("--servers", options->server_count, "Servers before the change")->required();
   parser.add_option("--racks", options->rack_count, "Racks, filled in rotation (default: none)");
+  parser.add_option("--sites", options->site_count, "Sites, filled in rotation (default: none)");
   parser.add_option("--add", options->added_count, "Servers to add");
   parser.add_option("--remove", options->removed_count, "Servers to remove");
   parser.add_option("--partitions", options->partition_count, "Partitions")->capture_default_str();

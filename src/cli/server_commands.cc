@@ -37,6 +37,7 @@ TableRow make_server_row(const proto::ServerStatus& server) {
           server.address(),
           server.host(),
           server.rack(),
+          server.site(),
           std::to_string(server.disks_size()),
           format_size(used_bytes),
           format_size(capacity_bytes),
@@ -48,7 +49,7 @@ TableRow make_server_row(const proto::ServerStatus& server) {
 Result<void> run_list(Session& session, const GlobalOptions& global) {
   return session.call_monitor(kListServers, {}).map([&](const proto::ListServersReply& reply) {
     Json servers = Json::array();
-    std::vector<TableRow> rows{{"ID", "STATE", "ADDRESS", "HOST", "RACK", "DISKS", "USED",
+    std::vector<TableRow> rows{{"ID", "STATE", "ADDRESS", "HOST", "RACK", "SITE", "DISKS", "USED",
                                 "CAPACITY", "PARTITIONS", "INCOMPLETE", "PROBLEMS"}};
     for (const proto::ServerStatus& server : reply.servers()) {
       servers.push_back(convert_to_json(server));
@@ -95,6 +96,8 @@ Result<void> run_maintenance(Session& session, const GlobalOptions& global,
 void add_selection_options(CLI::App& parser, ServerSelection& selection) {
   parser.add_option("ID", selection.server_ids, "The servers' ids");
   parser.add_option("--rack", selection.rack, "Every server of this rack")->type_name("RACK");
+  parser.add_option("--site", selection.site, "Every server of this site, or of --rack in it")
+      ->type_name("SITE");
 }
 
 void add_membership_command(const CommandGroup& group, const CommandHelp& help,

@@ -14,6 +14,7 @@
 #include <sstream>
 
 #include "base/host_port.h"
+#include "base/label.h"
 #include "base/units.h"
 #include "config/text_file.h"
 
@@ -30,6 +31,14 @@ Result<std::string> parse_string(const toml::node& node) {
     return make_error(ErrorCode::kInvalidArgument, "expected a non-empty string in quotes");
   }
   return text->get();
+}
+
+Result<std::string> parse_label(const std::string& text) {
+  if (!is_valid_label(text)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected at most {} bytes without control characters", kMaxLabelBytes);
+  }
+  return text;
 }
 
 Result<ClusterId> parse_cluster_id(const toml::node& node) {
@@ -123,6 +132,9 @@ Result<void> apply_setting(ClusterConfig& config, std::string_view key, const to
   if (key == "gateway_name") {
     return assign_value(config.gateway_name, parse_string(node));
   }
+  if (key == "site") {
+    return assign_value(config.site, parse_string(node).and_then(parse_label));
+  }
   if (key == "trust_flushes") {
     return assign_value(config.trusts_flushes, parse_boolean(node));
   }
@@ -134,7 +146,7 @@ Result<void> apply_setting(ClusterConfig& config, std::string_view key, const to
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "unknown key; the keys are cluster_id, monitor_addresses, etcd_endpoints, "
-                    "partition_count, rebuild_delay, runtime_directory, gateway_name, "
+                    "partition_count, rebuild_delay, runtime_directory, gateway_name, site, "
                     "trust_flushes, tls and credential_directory");
 }
 
@@ -279,6 +291,9 @@ std::string format_cluster_config(const ClusterConfig& config) {
   }
   if (!config.gateway_name.empty()) {
     table.insert("gateway_name", config.gateway_name);
+  }
+  if (!config.site.empty()) {
+    table.insert("site", config.site);
   }
   if (config.trusts_flushes) {
     table.insert("trust_flushes", true);

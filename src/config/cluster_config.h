@@ -28,6 +28,8 @@ struct ClusterConfig {
   std::string runtime_directory = "/run/kobalt";
   /// The name of this machine's gateway. Defaults to the host name.
   std::string gateway_name;
+  /// The site of this machine's servers and clients. May be empty.
+  std::string site;
   /// Whether this machine's drives keep every flushed write in a power cut. See ServerOptions.
   bool trusts_flushes = false;
   /// Connections are authenticated either way.

@@ -115,6 +115,7 @@ Json convert_to_json(const proto::ServerStatus& server) {
           {"address", server.address()},
           {"host", server.host()},
           {"rack", server.rack()},
+          {"site", server.site()},
           {"weight", server.weight()},
           {"incarnation", server.incarnation()},
           {"epoch", server.epoch()},

@@ -14,6 +14,7 @@ using Json = nlohmann::json;
 
 ClusterConfig replace_local_settings(ClusterConfig config, const std::string& gateway_name) {
   config.gateway_name = gateway_name;
+  config.site.clear();
   config.credential_directory.clear();
   return config;
 }

@@ -1,1 +1,1 @@
-kobalt_add_library(dev DEPENDS kobalt_deploy nlohmann_json::nlohmann_json)
+kobalt_add_library(dev DEPENDS kobalt_deploy kobalt_placement nlohmann_json::nlohmann_json)

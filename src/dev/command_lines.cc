@@ -52,8 +52,7 @@ void append_server_options(Arguments& arguments, const DevLayout& layout,
   append_option(arguments, "--id", std::to_string(server.number));
   append_option(arguments, "--host", fmt::format("host-{}", server.number));
   if (settings.rack_count > 0) {
-    append_option(arguments, "--rack",
-                  fmt::format("rack-{}", (server.number - 1) % settings.rack_count + 1));
+    append_option(arguments, "--rack", layout.get_rack(server));
   }
   for (const std::string& path : layout.get_disk_paths(server)) {
     append_option(arguments, "--disk", path);
@@ -83,6 +82,9 @@ Arguments make_command_line(const DevLayout& layout, const ProcessSpec& process,
   // A monitor that has run before may find an erased etcd.
   if (process.role == Role::kMonitor && !std::filesystem::exists(layout.get_pid_path(process))) {
     arguments.emplace_back("--fixed-volume-ids");
+  }
+  if (process.role != Role::kMonitor && layout.settings.site_count > 0) {
+    append_option(arguments, "--site", layout.get_site(process));
   }
   if (process.role == Role::kServer) {
     append_server_options(arguments, layout, process);

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/text_file.h"
+#include "placement/topology.h"
 
 template <>
 struct nlohmann::adl_serializer<kobalt::Duration> {
@@ -25,9 +26,9 @@ constexpr const char* kLayoutFileName = "dev.json";
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, role, number, port, peer_port, http_port,
                                    disk_count, disk_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DevSettings, server_count, disk_count, disk_bytes,
-                                                rack_count, monitor_count, gateway_count,
-                                                partition_count, rebuild_delay, is_sparse,
-                                                is_tls_enabled, has_restricted_gateways,
+                                                rack_count, site_count, monitor_count,
+                                                gateway_count, partition_count, rebuild_delay,
+                                                is_sparse, is_tls_enabled, has_restricted_gateways,
                                                 index_cache_bytes, server_arguments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DevLayout, settings, ip_address, processes)
 
@@ -45,6 +46,17 @@ std::vector<ProcessSpec> DevLayout::select_processes(Role role) const {
   std::ranges::copy_if(processes, std::back_inserter(selected),
                        [role](const ProcessSpec& process) { return process.role == role; });
   return selected;
+}
+
+std::string DevLayout::get_site(const ProcessSpec& process) const {
+  const Location location = assign_location_in_rotation(process.number - 1, settings.site_count, 0);
+  return settings.site_count == 0 ? "" : fmt::format("site-{}", location.site + 1);
+}
+
+std::string DevLayout::get_rack(const ProcessSpec& server) const {
+  const Location location =
+      assign_location_in_rotation(server.number - 1, settings.site_count, settings.rack_count);
+  return settings.rack_count == 0 ? "" : fmt::format("rack-{}", location.rack + 1);
 }
 
 Result<ProcessSpec> DevLayout::find_process(std::string_view name) const {

@@ -42,6 +42,8 @@ struct DevSettings {
   std::uint64_t disk_bytes = 2 * kGiB;
   /// 0 leaves the servers without rack labels.
   std::uint32_t rack_count = 0;
+  /// 0 leaves the processes without sites.
+  std::uint32_t site_count = 0;
   /// Also the number of etcd members.
   std::uint32_t monitor_count = 3;
   std::uint32_t gateway_count = 1;
@@ -70,6 +72,10 @@ struct DevLayout {
   std::vector<ProcessSpec> processes;
 
   [[nodiscard]] std::vector<ProcessSpec> select_processes(Role role) const;
+  /// The processes of each role fill the sites in rotation. Empty without sites.
+  [[nodiscard]] std::string get_site(const ProcessSpec& process) const;
+  /// Empty without racks.
+  [[nodiscard]] std::string get_rack(const ProcessSpec& server) const;
   /// Fails with kNotFound.
   [[nodiscard]] Result<ProcessSpec> find_process(std::string_view name) const;
 

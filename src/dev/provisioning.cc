@@ -7,6 +7,7 @@
 #include "deploy/api_port.h"
 #include "deploy/invitation.h"
 #include "dev/ports.h"
+#include "placement/topology.h"
 #include "protocol/messages/gateway_methods.h"
 #include "security/credential_directory.h"
 
@@ -134,7 +135,9 @@ Result<DevLayout> provision_cluster(const std::filesystem::path& directory,
                       "{} exists and does not belong to a development cluster; use another --dir",
                       layout.get_config_path().string());
   }
-  return append_processes(layout, {.role = Role::kEtcd}, settings.monitor_count)
+  return validate_rotation(settings.site_count, settings.rack_count)
+      .and_then(
+          [&] { return append_processes(layout, {.role = Role::kEtcd}, settings.monitor_count); })
       .and_then([&] {
         return append_processes(layout, {.role = Role::kMonitor}, settings.monitor_count);
       })

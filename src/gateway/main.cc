@@ -43,6 +43,7 @@ struct Arguments {
   std::string name;
   std::string socket_directory;
   std::string socket_group;
+  std::string site;
   SpreadMode spread_mode = SpreadMode::kByLoad;
   bool forwards_every_write = false;
   bool ignores_libvirt = false;
@@ -184,6 +185,7 @@ Result<void> serve_on_host(const ClusterConfig& config, LinuxHost& host,
             ClientGroup(arguments.spread_mode)};
         environment.tuning.forwards_every_write = arguments.forwards_every_write;
         environment.options.crash_id = host.record_start() ? host.generate_secret() : 0;
+        environment.tuning.site = arguments.site.empty() ? config.site : arguments.site;
         ConnectionHandoff& handoff = environment.resources.handoff;
         Result<void> outcome = serve_until_signal(environment, arguments);
         host.record_exit();
@@ -228,6 +230,8 @@ int main(int argc, char** argv) {
                  "The cluster's kobalt.toml; default: $KOBALT_CONFIG, /etc/kobalt/kobalt.toml");
   app.add_option("--name", arguments.name,
                  "Unique in the cluster; default: gateway_name in kobalt.toml, the host name");
+  app.add_option("--site", arguments.site,
+                 "Reads prefer its servers; default: site in kobalt.toml");
   app.add_option(
       "--socket-directory", arguments.socket_directory,
       "For the volumes' sockets, relative to runtime_directory; default: that directory");

@@ -4,31 +4,16 @@
 
 #include <algorithm>
 
+#include "placement/topology.h"
+
 namespace kobalt {
 namespace {
 
-/// Returns 0 if the servers have fewer than `min_label_count` different labels.
-std::uint32_t count_rows_sharing_label(const ClusterMap& map, std::string ServerEntry::* label,
-                                       std::size_t min_label_count) {
-  // A failure domain is identified by its first server.
-  absl::btree_map<std::string_view, ServerId> domains;
-  std::vector<ServerId> domain_of_server;
-  for (const auto& [server_id, entry] : map.servers) {
-    domain_of_server.resize(std::size_t{server_id} + 1);
-    domain_of_server[server_id] = (entry.*label).empty()
-                                      ? server_id
-                                      : domains.try_emplace(entry.*label, server_id).first->second;
-  }
-  if (domains.size() < min_label_count) {
-    return 0;
-  }
+std::uint32_t count_rows_sharing_domain(const ClusterMap& map, const Topology& topology,
+                                        DomainLevel level) {
   return std::ranges::count_if(map.rows, [&](const PartitionRow& row) {
-    const auto get_domain = [&](std::size_t index) {
-      return domain_of_server[row.replicas[index]];
-    };
     return !row.is_moving() && row.replicas.size() == kReplicaCount &&
-           (get_domain(0) == get_domain(1) || get_domain(0) == get_domain(2) ||
-            get_domain(1) == get_domain(2));
+           topology.count_shared_domains(row.replicas, level) > 0;
   });
 }
 
@@ -71,11 +56,14 @@ std::size_t find_min_peer_count(std::span<const ServerSet> assignment) {
 }
 
 std::uint32_t count_rows_sharing_rack(const ClusterMap& map) {
-  return count_rows_sharing_label(map, &ServerEntry::rack, kReplicaCount);
+  const Topology topology(map.servers);
+  return topology.get_labelled_rack_count() < kReplicaCount
+             ? 0
+             : count_rows_sharing_domain(map, topology, &Location::rack);
 }
 
 std::uint32_t count_rows_sharing_host(const ClusterMap& map) {
-  return count_rows_sharing_label(map, &ServerEntry::host, 0);
+  return count_rows_sharing_domain(map, Topology(map.servers), &Location::host);
 }
 
 }  // namespace kobalt

@@ -119,6 +119,8 @@ struct ServerEntry {
   std::string address;
   std::string host;
   std::string rack;
+  /// Empty until Feature::kSites is enabled. Topology interprets the three labels.
+  std::string site;
   /// The capacity in MiB that the planner may fill. 0 while the server is drained or replaced.
   std::uint32_t weight = 0;
   Incarnation incarnation = 0;

@@ -69,7 +69,7 @@ class LoadBalancer {
     const ReplicaTable::Server& state = table_.get_servers()[destination];
     return state.has_blocked_replicas || state.has_vacated_replicas
                ? table_.get_servers().size() + destination
-               : state.failure_domain;
+               : table_.get_failure_domain(destination);
   }
 
   /// Starts the search at a pseudo-random replica, so that the destination gets unrelated peers.
@@ -79,7 +79,7 @@ class LoadBalancer {
     for (std::size_t offset = 0; offset < candidates.size(); ++offset) {
       ReplicaSlot& candidate = candidates[(start + offset) % candidates.size()];
       if (table_.can_assign(candidate.partition_id, candidate.slot, destination,
-                            ReplicaTable::Separation::kFailureDomain)) {
+                            table_.get_separations().front())) {
         table_.assign_slot(candidate.partition_id, candidate.slot, destination);
         slots_of_server_[destination].push_back(std::exchange(candidate, candidates.back()));
         candidates.pop_back();

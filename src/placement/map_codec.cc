@@ -16,6 +16,10 @@ enum class Format : std::uint8_t { kMap = 1, kDelta = 2 };
 
 using ServerTable = absl::btree_map<ServerId, ServerEntry>;
 
+/// A site follows the rack in the same string. A client of release 0.2.0, which uses neither label
+/// and would refuse a section, therefore keeps working. No label contains this byte.
+constexpr char kSiteSeparator = '\0';
+
 std::string wrap_payload(Format format, std::string_view payload) {
   std::string bytes;
   StringWriter writer(bytes);
@@ -47,7 +51,8 @@ void write_servers(StringWriter& writer, const ServerTable& servers) {
     writer.write_varint(server_id);
     writer.write_string(server.address);
     writer.write_string(server.host);
-    writer.write_string(server.rack);
+    writer.write_string(server.site.empty() ? server.rack
+                                            : server.rack + kSiteSeparator + server.site);
     writer.write_varint(server.weight);
     writer.write_varint(server.incarnation);
   }
@@ -62,6 +67,10 @@ ServerTable read_servers(ByteReader& reader) {
                        .rack = std::string(reader.read_string()),
                        .weight = reader.read_bounded_varint<std::uint32_t>(),
                        .incarnation = reader.read_bounded_varint<Incarnation>()};
+    if (const std::size_t index = server.rack.find(kSiteSeparator); index != std::string::npos) {
+      server.site = server.rack.substr(index + 1);
+      server.rack.resize(index);
+    }
     reader.require_valid(server_id != 0 && servers.emplace(server_id, std::move(server)).second);
   }
   return servers;

@@ -7,9 +7,9 @@ namespace {
 
 ClusterMap make_map() {
   return {.epoch = 1ULL << 40U,
-          .servers = {{1, {"10.0.0.1:1", "a", "r1", 7, 2}},
-                      {2, {}},
-                      {300, {.host = "c"}},
+          .servers = {{1, {"10.0.0.1:1", "a", "r1", "s1", 7, 2}},
+                      {2, {.rack = "r2"}},
+                      {300, {.host = "c", .site = "s2"}},
                       {65535, {.weight = 0xffffffff}}},
           .rows = {{},
                    {.replicas = {65535, 1, 300}},

@@ -8,12 +8,14 @@
 #include "placement/assignment_statistics.h"
 #include "placement/map_codec.h"
 #include "placement/planner.h"
+#include "placement/topology.h"
 
 namespace kobalt {
 namespace {
 
 constexpr std::uint32_t kSimulatedWeight = 38'146'972;
 constexpr std::uint32_t kMaxSimulatedPartitionCount = 1U << 20;
+constexpr std::uint32_t kMaxSimulatedSiteCount = 100;
 
 Result<void> validate_options(const MapSimulationOptions& options) {
   const std::uint64_t total_count = std::uint64_t{options.server_count} + options.added_count;
@@ -34,7 +36,11 @@ Result<void> validate_options(const MapSimulationOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "partition_count={} is not between 1 and {}",
                       options.partition_count, kMaxSimulatedPartitionCount);
   }
-  return {};
+  if (options.site_count > kMaxSimulatedSiteCount) {
+    return make_error(ErrorCode::kInvalidArgument, "site_count={} exceeds the limit of {}",
+                      options.site_count, kMaxSimulatedSiteCount);
+  }
+  return validate_rotation(options.site_count, options.rack_count);
 }
 
 /// Returns a delta with the added servers, and the removed servers at weight 0.
@@ -42,7 +48,8 @@ MapDelta make_membership_delta(const MapSimulationOptions& options, const Cluste
   MapDelta delta{.epoch = map.epoch + 1};
   for (std::uint32_t index = 0; index < options.added_count; ++index) {
     const auto server_id = static_cast<ServerId>(options.server_count + index + 1);
-    delta.changed_servers[server_id] = make_simulated_server(server_id, options.rack_count);
+    delta.changed_servers[server_id] =
+        make_simulated_server(server_id, options.rack_count, options.site_count);
   }
   for (std::uint32_t index = 0; index < options.removed_count; ++index) {
     const auto server_id = static_cast<ServerId>(index + 1);
@@ -64,11 +71,14 @@ std::size_t find_max_replica_count(std::span<const ServerSet> assignment) {
 
 }  // namespace
 
-ServerEntry make_simulated_server(ServerId server_id, std::uint32_t rack_count) {
+ServerEntry make_simulated_server(ServerId server_id, std::uint32_t rack_count,
+                                  std::uint32_t site_count) {
+  const Location location = assign_location_in_rotation(server_id, site_count, rack_count);
   return {
       .address = fmt::format("10.20.{}.{}:7400", server_id / 256, server_id % 256),
       .host = fmt::format("storage-{:04}", server_id),
-      .rack = rack_count == 0 ? "" : fmt::format("rack-{}", server_id % rack_count),
+      .rack = rack_count == 0 ? "" : fmt::format("rack-{}", location.rack),
+      .site = site_count == 0 ? "" : fmt::format("site-{}", location.site),
       .weight = kSimulatedWeight,
       .incarnation = 1,
   };
@@ -81,7 +91,8 @@ Result<MapSimulationReport> simulate_map_change(const MapSimulationOptions& opti
   ClusterMap map{.epoch = 1};
   for (std::uint32_t index = 0; index < options.server_count; ++index) {
     const auto server_id = static_cast<ServerId>(index + 1);
-    map.servers[server_id] = make_simulated_server(server_id, options.rack_count);
+    map.servers[server_id] =
+        make_simulated_server(server_id, options.rack_count, options.site_count);
   }
   const std::vector<ServerSet> before =
       plan_assignment(map.servers, std::vector<ServerSet>(options.partition_count)).assignment;

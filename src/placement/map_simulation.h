@@ -16,6 +16,8 @@ struct MapSimulationOptions {
   std::uint32_t added_count = 0;
   std::uint32_t removed_count = 0;
   std::uint32_t partition_count = kDefaultPartitionCount;
+  /// Like `rack_count`. A rack lies in one site.
+  std::uint32_t site_count = 0;
 };
 
 /// Describes the map after the change.
@@ -33,8 +35,9 @@ struct MapSimulationReport {
   std::size_t delta_bytes = 0;
 };
 
-/// Returns the entry of a simulated 40 TB server. See MapSimulationOptions for `rack_count`.
-ServerEntry make_simulated_server(ServerId server_id, std::uint32_t rack_count);
+/// Returns the entry of a simulated 40 TB server. See MapSimulationOptions for the counts.
+ServerEntry make_simulated_server(ServerId server_id, std::uint32_t rack_count,
+                                  std::uint32_t site_count = 0);
 
 /// Plans the cluster, applies the change and plans again. Fails with kInvalidArgument if the
 /// cluster has fewer than three servers before or after the change, or exceeds a limit.

@@ -18,7 +18,7 @@ std::vector<ReplicaSlot> list_movable_slots(const ReplicaTable& table) {
   std::vector<ReplicaSlot> slots;
   for (PartitionId partition_id = 0; partition_id < table.get_rows().size(); ++partition_id) {
     const bool is_valid = std::ranges::all_of(kSlots, [&](std::uint32_t slot) {
-      return table.is_slot_valid(partition_id, slot, ReplicaTable::Separation::kFailureDomain);
+      return table.is_slot_valid(partition_id, slot, table.get_separations().front());
     });
     if (is_valid && !table.is_frozen(partition_id)) {
       for (const std::uint32_t slot : kSlots) {

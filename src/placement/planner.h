@@ -23,9 +23,9 @@ struct Plan {
 /// again with the same arguments changes nothing.
 ///
 /// Rows of `current` may be empty or short, and name only servers of `servers`. A server of weight
-/// 0 is vacated, except from rows for which no replacement exists. Replicas are on different hosts,
-/// and in different racks if at least three racks have weight and can receive. A server with an
-/// empty rack label counts as being in a rack that holds only its host.
+/// 0 is vacated, except from rows for which no replacement exists. Replicas are on different hosts.
+/// As far as servers can receive them, they are in three sites if three have weight, and in both of
+/// two; the same holds for racks. Topology defines those domains.
 Plan plan_assignment(const absl::btree_map<ServerId, ServerEntry>& servers,
                      std::span<const ServerSet> current, const PlanConstraints& constraints = {});
 

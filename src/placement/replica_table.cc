@@ -1,6 +1,6 @@
 #include "placement/replica_table.h"
 
-#include <string_view>
+#include <algorithm>
 #include <utility>
 
 #include "base/map_lookup.h"
@@ -8,51 +8,41 @@
 namespace kobalt {
 namespace {
 
-template <typename Label>
-std::uint32_t assign_number(absl::btree_map<Label, std::uint32_t>& numbers, const Label& label) {
-  return numbers.try_emplace(label, static_cast<std::uint32_t>(numbers.size())).first->second;
-}
-
 bool has_replica_of(const absl::btree_set<ReplicaKey>& replicas, ServerId server_id) {
   const auto next = replicas.lower_bound({.server_id = server_id});
   return next != replicas.end() && next->server_id == server_id;
 }
 
 std::vector<ReplicaTable::Server> index_servers(
-    const absl::btree_map<ServerId, ServerEntry>& entries, const PlanConstraints& constraints) {
-  absl::btree_map<std::string_view, std::uint32_t> host_numbers;
-  // The second label is the host, for a server without a rack label.
-  absl::btree_map<std::pair<std::string_view, std::string_view>, std::uint32_t> rack_numbers;
-  // If the servers of one host disagree on its rack, the first one decides.
-  std::vector<std::uint32_t> rack_of_host;
-  absl::btree_set<std::uint32_t> weighted_racks;
-
+    const absl::btree_map<ServerId, ServerEntry>& entries, const Topology& topology,
+    const PlanConstraints& constraints) {
   std::vector<ReplicaTable::Server> servers;
   for (const auto& [server_id, entry] : entries) {
-    const std::uint32_t host = assign_number(host_numbers, std::string_view(entry.host));
-    if (host == rack_of_host.size()) {
-      rack_of_host.push_back(assign_number(
-          rack_numbers, {entry.rack, entry.rack.empty() ? std::string_view(entry.host) : ""}));
-    }
-    if (entry.weight > 0) {
-      weighted_racks.insert(rack_of_host[host]);
-    }
     const std::uint32_t* limit = find_value(constraints.replica_limits, server_id);
     servers.push_back({
         .id = server_id,
         .weight = entry.weight,
-        .host = host,
+        .location = topology.get_location(server_id),
         .replica_limit = limit == nullptr ? std::numeric_limits<std::uint32_t>::max() : *limit,
         .can_receive = entry.weight > 0 && !constraints.non_receiving_servers.contains(server_id),
         .has_blocked_replicas = has_replica_of(constraints.blocked_replicas, server_id),
         .has_vacated_replicas = has_replica_of(constraints.vacated_replicas, server_id),
     });
   }
-  for (ReplicaTable::Server& server : servers) {
-    server.failure_domain =
-        weighted_racks.size() >= kReplicaCount ? rack_of_host[server.host] : server.host;
-  }
   return servers;
+}
+
+std::vector<ReplicaTable::Separation> list_separations(const Topology& topology) {
+  const std::uint32_t max_per_site = get_max_replicas_per_domain(topology.get_site_count());
+  const std::uint32_t max_per_rack = get_max_replicas_per_domain(topology.get_rack_count());
+  constexpr std::uint32_t kAllButOne = kReplicaCount - 1;
+  std::vector<ReplicaTable::Separation> separations{
+      {max_per_site, max_per_rack},
+      {std::max(max_per_site, kAllButOne), max_per_rack},
+      {std::max(max_per_site, kAllButOne), std::max(max_per_rack, kAllButOne)},
+      ReplicaTable::kHostSeparation};
+  separations.erase(std::ranges::unique(separations).begin(), separations.end());
+  return separations;
 }
 
 }  // namespace
@@ -60,9 +50,10 @@ std::vector<ReplicaTable::Server> index_servers(
 ReplicaTable::ReplicaTable(const absl::btree_map<ServerId, ServerEntry>& servers,
                            std::span<const ServerSet> assignment,
                            const PlanConstraints& constraints)
-    : constraints_(constraints),
-      servers_(index_servers(servers, constraints)),
-      rows_(assignment.size(), Row{kNoServer, kNoServer, kNoServer}) {
+    : constraints_(constraints), rows_(assignment.size(), Row{kNoServer, kNoServer, kNoServer}) {
+  const Topology topology(servers);
+  servers_ = index_servers(servers, topology, constraints);
+  separations_ = list_separations(topology);
   std::vector<ServerIndex> index_of_id(servers_.empty() ? 0 : servers_.back().id + 1U, kNoServer);
   for (ServerIndex index = 0; index < servers_.size(); ++index) {
     index_of_id[servers_[index].id] = index;
@@ -80,16 +71,41 @@ bool ReplicaTable::is_frozen(PartitionId partition_id) const {
   return constraints_.frozen_partitions.contains(partition_id);
 }
 
+std::uint32_t ReplicaTable::get_failure_domain(ServerIndex server) const {
+  const Location& location = servers_[server].location;
+  if (separations_.front().max_per_site == 1) {
+    return location.site;
+  }
+  return separations_.front().max_per_rack == 1 ? location.rack : location.host;
+}
+
+bool ReplicaTable::is_site_full(const Row& row, std::size_t slot, std::uint32_t site,
+                                Separation separation) const {
+  std::uint32_t replica_count = 0;
+  for (std::size_t other_slot = 0; other_slot < kReplicaCount; ++other_slot) {
+    if (other_slot != slot && row[other_slot] != kNoServer) {
+      replica_count += servers_[row[other_slot]].location.site == site ? 1 : 0;
+    }
+  }
+  return replica_count >= separation.max_per_site;
+}
+
 bool ReplicaTable::has_conflict(const Row& row, std::size_t slot, ServerIndex server,
                                 Separation separation) const {
-  const auto label = separation == Separation::kHost ? &Server::host : &Server::failure_domain;
+  const Location& location = servers_[server].location;
+  std::uint32_t rack_replica_count = 0;
   for (std::size_t other_slot = 0; other_slot < kReplicaCount; ++other_slot) {
-    if (other_slot != slot && row[other_slot] != kNoServer &&
-        servers_[row[other_slot]].*label == servers_[server].*label) {
+    if (other_slot == slot || row[other_slot] == kNoServer) {
+      continue;
+    }
+    const Location& other = servers_[row[other_slot]].location;
+    if (other.rack == location.rack &&
+        (other.host == location.host || ++rack_replica_count >= separation.max_per_rack)) {
       return true;
     }
   }
-  return false;
+  return separation.max_per_site < kReplicaCount &&
+         is_site_full(row, slot, location.site, separation);
 }
 
 bool ReplicaTable::is_slot_valid(PartitionId partition_id, std::size_t slot,

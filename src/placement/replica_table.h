@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "placement/plan_constraints.h"
+#include "placement/topology.h"
 
 namespace kobalt {
 
@@ -17,15 +18,19 @@ class ReplicaTable {
   using Row = std::array<ServerIndex, kReplicaCount>;
   static constexpr ServerIndex kNoServer = std::numeric_limits<ServerIndex>::max();
 
-  /// The level at which the replicas of a row must differ. A failure domain is a rack if three
-  /// racks have weight, otherwise a host; different failure domains imply different hosts.
-  enum class Separation : std::uint8_t { kFailureDomain, kHost };
+  /// The most replicas of a row in one site and in one rack. A host always has at most one.
+  struct Separation {
+    std::uint32_t max_per_site = kReplicaCount;
+    std::uint32_t max_per_rack = kReplicaCount;
+
+    friend bool operator==(const Separation&, const Separation&) = default;
+  };
+  static constexpr Separation kHostSeparation{kReplicaCount, kReplicaCount};
 
   struct Server {
     ServerId id = 0;
     std::uint32_t weight = 0;
-    std::uint32_t host = 0;
-    std::uint32_t failure_domain = 0;
+    Location location;
     std::uint32_t replica_count = 0;
     std::uint32_t replica_limit = 0;
     bool can_receive = false;
@@ -46,6 +51,15 @@ class ReplicaTable {
   [[nodiscard]] const std::vector<Row>& get_rows() const { return rows_; }
   [[nodiscard]] bool is_frozen(PartitionId partition_id) const;
 
+  /// Returns the strictest separation that the topology permits, followed by its fallbacks. Each
+  /// implies the later ones, and the last is kHostSeparation.
+  [[nodiscard]] const std::vector<Separation>& get_separations() const { return separations_; }
+  /// Returns the largest domain in which a row has at most one replica under the first separation.
+  [[nodiscard]] std::uint32_t get_failure_domain(ServerIndex server) const;
+  /// Returns whether the other slots of `row` hold all the replicas that `site` may have.
+  [[nodiscard]] bool is_site_full(const Row& row, std::size_t slot, std::uint32_t site,
+                                  Separation separation) const;
+
   /// Returns whether `server` is not separated from a server in another slot of `row`.
   [[nodiscard]] bool has_conflict(const Row& row, std::size_t slot, ServerIndex server,
                                   Separation separation) const;
@@ -64,6 +78,7 @@ class ReplicaTable {
 
   const PlanConstraints& constraints_;
   std::vector<Server> servers_;
+  std::vector<Separation> separations_;
   std::vector<Row> rows_;
 };
 

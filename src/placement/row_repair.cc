@@ -5,6 +5,8 @@
 #include <functional>
 #include <limits>
 #include <tuple>
+#include <utility>
+#include <vector>
 
 #include "placement/server_queue.h"
 #include "placement/stable_hash.h"
@@ -20,10 +22,11 @@ constexpr ServerIndex kNoServer = ReplicaTable::kNoServer;
 class RowRepairer {
  public:
   RowRepairer(ReplicaTable& table, bool may_exceed_limits)
-      : table_(table),
-        may_exceed_limits_(may_exceed_limits),
-        receivers_(table.get_servers().size()) {
+      : table_(table), may_exceed_limits_(may_exceed_limits) {
     for (ServerIndex server = 0; server < table.get_servers().size(); ++server) {
+      while (receivers_.size() <= table.get_servers()[server].location.site) {
+        receivers_.emplace_back(table.get_servers().size());
+      }
       update_priority(server);
     }
   }
@@ -47,12 +50,22 @@ class RowRepairer {
     std::ranges::sort(slots, std::greater{},
                       [&](std::size_t slot) { return get_urgency(row, slot); });
     return std::ranges::any_of(slots, [&](std::size_t slot) {
-      // Separate racks alone are not worth a full server.
-      if (may_exceed_limits_ && table_.is_slot_valid(partition_id, slot, Separation::kHost)) {
+      // Separate sites or racks alone are not worth a full server.
+      if (may_exceed_limits_ &&
+          table_.is_slot_valid(partition_id, slot, ReplicaTable::kHostSeparation)) {
         return false;
       }
-      return replace_if_invalid(partition_id, slot, Separation::kFailureDomain) ||
-             replace_if_invalid(partition_id, slot, Separation::kHost);
+      for (const Separation separation : table_.get_separations()) {
+        if (table_.is_slot_valid(partition_id, slot, separation)) {
+          break;
+        }
+        if (const ServerIndex receiver = find_receiver(partition_id, slot, separation);
+            receiver != kNoServer) {
+          assign_slot(partition_id, slot, receiver);
+          return true;
+        }
+      }
+      return false;
     });
   }
 
@@ -67,21 +80,27 @@ class RowRepairer {
   }
 
   [[nodiscard]] bool lacks_own_host(const Row& row, std::size_t slot) const {
-    return row[slot] == kNoServer || table_.has_conflict(row, slot, row[slot], Separation::kHost);
+    return row[slot] == kNoServer ||
+           table_.has_conflict(row, slot, row[slot], ReplicaTable::kHostSeparation);
   }
 
-  bool replace_if_invalid(PartitionId partition_id, std::size_t slot, Separation separation) {
-    if (table_.is_slot_valid(partition_id, slot, separation)) {
-      return false;
+  /// Returns the least loaded eligible server, or kNoServer.
+  [[nodiscard]] ServerIndex find_receiver(PartitionId partition_id, std::size_t slot,
+                                          Separation separation) const {
+    std::pair best(std::numeric_limits<double>::infinity(), kNoServer);
+    for (std::uint32_t site = 0; site < receivers_.size(); ++site) {
+      if (table_.is_site_full(table_.get_rows()[partition_id], slot, site, separation)) {
+        continue;
+      }
+      const ServerQueue& receivers = receivers_[site];
+      const auto receiver = std::find_if(receivers.begin(), receivers.end(), [&](auto entry) {
+        return table_.can_assign(partition_id, slot, entry.second, separation);
+      });
+      if (receiver != receivers.end()) {
+        best = std::min(best, *receiver);
+      }
     }
-    const auto receiver = std::find_if(receivers_.begin(), receivers_.end(), [&](auto entry) {
-      return table_.can_assign(partition_id, slot, entry.second, separation);
-    });
-    if (receiver == receivers_.end()) {
-      return false;
-    }
-    assign_slot(partition_id, slot, receiver->second);
-    return true;
+    return best.second;
   }
 
   [[nodiscard]] bool has_three_hosts(const Row& row) const {
@@ -107,18 +126,20 @@ class RowRepairer {
       return;
     }
     const ReplicaTable::Server& state = table_.get_servers()[server];
+    ServerQueue& receivers = receivers_[state.location.site];
     if (state.replica_count >= state.replica_limit && !may_exceed_limits_) {
-      receivers_.erase_server(server);
+      receivers.erase_server(server);
       return;
     }
     const double jitter =
         std::ldexp(static_cast<std::uint32_t>(hash_pair(state.id, state.replica_count)), -32);
-    receivers_.set_priority(server, state.get_load(jitter));
+    receivers.set_priority(server, state.get_load(jitter));
   }
 
   ReplicaTable& table_;
   bool may_exceed_limits_;
-  ServerQueue receivers_;
+  /// Indexed by site, so that a search skips the hundreds of servers of an ineligible one.
+  std::vector<ServerQueue> receivers_;
 };
 
 }  // namespace

@@ -39,6 +39,7 @@ enum class Feature : std::uint8_t {
   kAtomicImport,
   kConditionalCommands,
   kMaintenanceReservations,
+  kSites,
 };
 
 constexpr ClusterVersion get_required_version(Feature feature) {
@@ -53,6 +54,7 @@ constexpr ClusterVersion get_required_version(Feature feature) {
     case Feature::kAtomicImport:
     case Feature::kConditionalCommands:
     case Feature::kMaintenanceReservations:
+    case Feature::kSites:
       return ClusterVersion::kVersion3;
   }
   return kCurrentVersion;

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/map_lookup.h"
 #include "protocol/messages/monitor_methods.h"
 #include "server/archive/archive_layout.h"
 
@@ -95,6 +96,11 @@ void HeartbeatSender::save_known_state() {
 
 proto::HeartbeatRequest HeartbeatSender::build_request() {
   proto::HeartbeatRequest request;
+  if (const ServerEntry* entry =
+          find_value(context_.view.get_map().servers, context_.options.server_id);
+      entry != nullptr && entry->site.empty()) {
+    request.set_site(context_.options.site);
+  }
   // The end of a refill and the deletion of a copy are reported only once the records show them.
   if (context_.assignment.is_saved()) {
     if (report_sequence_ != context_.partitions.get_change_count()) {

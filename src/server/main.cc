@@ -59,6 +59,8 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
   app.add_option("--host", options.host, "The machine; a partition has one replica per machine")
       ->required();
   app.add_option("--rack", options.rack, "The rack; replicas are spread over racks");
+  app.add_option("--site", options.site,
+                 "The site; replicas are spread over sites (default: `site` in kobalt.toml)");
   app.add_option("--take-over-incarnation", options.takeover_incarnation,
                  "Confirms that the machine which ran this incarnation of the server is off")
       ->type_name("NUMBER");
@@ -182,8 +184,9 @@ Result<void> run_server(Arguments arguments) {
   if (!config) {
     return forward_error(config);
   }
-  if (!is_valid_utf8(arguments.options.host) || !is_valid_utf8(arguments.options.rack)) {
-    return make_error(ErrorCode::kInvalidArgument, "--host and --rack must be UTF-8");
+  if (!is_valid_utf8(arguments.options.host) || !is_valid_utf8(arguments.options.rack) ||
+      !is_valid_utf8(arguments.options.site)) {
+    return make_error(ErrorCode::kInvalidArgument, "--host, --rack and --site must be UTF-8");
   }
   const Result<std::uint64_t> index_cache_bytes = parse_size(arguments.index_cache);
   if (!index_cache_bytes) {
@@ -212,6 +215,9 @@ Result<void> run_server(Arguments arguments) {
 
   ServerOptions& options = arguments.options;
   options.monitor_addresses = config->monitor_addresses;
+  if (options.site.empty()) {
+    options.site = config->site;
+  }
   options.store.index_cache_bytes = *index_cache_bytes / options.disk_paths.size();
   options.machine_id = read_machine_id();
   generate_random_bytes(std::as_writable_bytes(std::span(&options.position_key, 1)));

@@ -237,6 +237,7 @@ void Registrar::send_registration() {
   request_.set_machine_id(options_.machine_id);
   request_.set_host(options_.host);
   request_.set_rack(options_.rack);
+  request_.set_site(options_.site);
   send_request();
 }
 

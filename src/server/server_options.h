@@ -27,6 +27,7 @@ struct ServerOptions {
   std::string address;
   std::string host;
   std::string rack;
+  std::string site;
   std::vector<std::string> monitor_addresses;
   /// The machine's hardware UUID, a slash and the id of the network namespace. Each may be empty.
   std::string machine_id;

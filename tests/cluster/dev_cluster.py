@@ -113,6 +113,13 @@ class DevCluster:
         ]
         self.run_dev("up", "--sparse", *flags)
 
+    def set_dev_setting(self, key, value):
+        """Changes an option of `dev up` for the processes that start from now on."""
+        path = self.directory / "dev.json"
+        layout = json.loads(path.read_text())
+        layout["settings"][key] = value
+        path.write_text(json.dumps(layout))
+
     def read_config(self):
         return tomllib.loads(self.config_path.read_text())
 

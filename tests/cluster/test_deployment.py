@@ -174,6 +174,26 @@ def test_init_and_join_make_a_cluster_that_serves_a_volume(deployment):
     assert count_servers() == 4
 
 
+def test_join_records_the_site_and_requires_one_once_the_servers_have_sites(deployment):
+    deployment.initialize_cluster(monitor_count=1)
+    deployment.start_monitor(1)
+    create_disk(deployment.directory / "disk-1")
+    deployment.start_machine("server-1", "server", *deployment.get_server_arguments(1), "--site=a")
+    wait_until(lambda: deployment.query_json("server", "list"), "the server registers")
+    assert deployment.query_json("server", "list")[0]["site"] == "a"
+
+    create_disk(deployment.directory / "disk-2")
+    arguments = deployment.get_server_arguments(2)
+    refused = deployment.join_machine("server-2", "server", *arguments, check=False)
+    assert "needs --site" in refused.stderr
+    deployment.start_machine("server-2", "server", *arguments, "--site=b")
+    wait_until(lambda: len(deployment.query_json("server", "list")) == 2, "the server registers")
+    assert deployment.query_json("server", "list")[1]["site"] == "b"
+
+    deployment.join_machine("hypervisor", "client", "--site=b")
+    assert 'site = "b"' in (deployment.directory / "hypervisor/kobalt.toml").read_text()
+
+
 def test_reinstalled_server_keeps_its_rack_unless_it_names_another(deployment):
     deployment.initialize_cluster(monitor_count=1)
     deployment.start_monitor(1)

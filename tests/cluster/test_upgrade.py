@@ -326,3 +326,23 @@ def test_gateway_that_returned_to_the_previous_release_is_up(start_cluster, prev
     wait_until(get_gateway_states, "the gateway has reported")
     with attach_to_previous_gateway(cluster, previous):
         wait_until(lambda: get_gateway_states() == [("up", "0.2.0")], "it has reported")
+
+
+def test_sites_wait_for_finalization_and_keep_previous_gateway(start_previous_cluster, previous):
+    cluster = start_previous_cluster(servers=6, disks=1)
+    cluster.program = [CURRENT]
+    cluster.set_dev_setting("site_count", 3)
+    restart_as(CURRENT, cluster, *cluster.get_names("monitor", "server", "gateway"))
+    cluster.wait_until_healthy()
+    assert {server["site"] for server in cluster.list_servers().values()} == {""}
+
+    wait_until_finalizable(cluster)
+    cluster.run_kobalt("cluster", "finalize-upgrade")
+    wait_until(
+        lambda: all(server["site"] for server in cluster.list_servers().values()),
+        "the servers have their sites without another restart",
+    )
+    with attach_to_previous_gateway(cluster, previous) as uri:
+        load = VerifiedLoad(uri)
+        load.fill_volume()
+        load.verify_volume()

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "base/random.h"
 #include "client/client.h"
@@ -40,6 +42,8 @@ struct Parameters {
   std::size_t server_count = 0;
   /// 0 for no racks.
   std::size_t rack_count = 0;
+  /// The site of each server in the order of their ids, or empty for no sites.
+  std::vector<std::string> server_sites;
   std::size_t disk_count = 0;
   std::uint64_t disk_size_bytes = 0;
   std::int64_t max_clock_drift_parts_per_million = 0;

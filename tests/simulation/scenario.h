@@ -36,6 +36,7 @@ std::vector<Scenario> list_overload_scenarios();
 std::vector<Scenario> list_outage_scenarios();
 std::vector<Scenario> list_row_recovery_scenarios();
 std::vector<Scenario> list_salvage_scenarios();
+std::vector<Scenario> list_site_scenarios();
 std::vector<Scenario> list_snapshot_group_scenarios();
 std::vector<Scenario> list_storage_scenarios();
 std::vector<Scenario> list_upgrade_scenarios();

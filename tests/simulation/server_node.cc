@@ -63,6 +63,9 @@ void ServerNode::start_components(const RpcContext& context) {
   if (const std::size_t rack_count = environment.parameters.rack_count; rack_count > 0) {
     options.rack = fmt::format("rack-{}", server_id_ % rack_count);
   }
+  if (!environment.parameters.server_sites.empty()) {
+    options.site = environment.parameters.server_sites.at(server_id_ - 1);
+  }
   options.monitor_addresses = environment.monitor_addresses;
   for (std::size_t index = 0; index < disks_.size(); ++index) {
     options.disk_paths.push_back(get_disk_path(index));

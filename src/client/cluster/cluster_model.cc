@@ -18,6 +18,8 @@ constexpr std::uint32_t kMinDeepWork = 16;
 /// What scheduling may add to the time of a server that has no queue.
 constexpr Duration kMaxIdleServerDelay = std::chrono::milliseconds(4);
 constexpr int kAverageWeight = 16;
+/// A read goes to another site only if that is expected to save more than this.
+constexpr Duration kOtherSitePenalty = std::chrono::milliseconds(1);
 
 /// `copy_count` is the number of times that each piece passes through `window`.
 std::uint64_t compute_piece_bytes(const CongestionWindow& window, std::uint64_t copy_count) {
@@ -37,6 +39,17 @@ ServerHealth& ClusterModel::add_server(ServerId server_id) {
   servers_.resize(std::max<std::size_t>(servers_.size(), server_id + 1));
   servers_[server_id] = std::make_unique<ServerHealth>(tuning_);
   return *servers_[server_id];
+}
+
+void ClusterModel::update_sites() {
+  is_in_other_site_.clear();
+  if (tuning_.site.empty()) {
+    return;
+  }
+  for (const auto& [server_id, entry] : get_map().servers) {
+    is_in_other_site_.resize(std::size_t{server_id} + 1);
+    is_in_other_site_[server_id] = entry.site != tuning_.site;
+  }
 }
 
 void ClusterModel::record_success(ServerHealth& health, const RequestRecord& request,
@@ -120,8 +133,11 @@ MemberMask ClusterModel::select_fastest(const ReplicaSet& replica_set, MemberMas
   Duration best_latency = Duration::max();
   replica_set.visit_members(candidates, [&](std::size_t member_index, ServerId server_id) {
     const ServerHealth& health = get_health(server_id);
-    const Duration latency =
-        health.get_distance(now) + health.get_pending_work() * (work_latency_ + Duration(1));
+    const bool is_in_other_site =
+        server_id < is_in_other_site_.size() && is_in_other_site_[server_id];
+    const Duration latency = (is_in_other_site ? kOtherSitePenalty : Duration()) +
+                             health.get_distance(now) +
+                             health.get_pending_work() * (work_latency_ + Duration(1));
     if (latency < best_latency ||
         (latency == best_latency && get_rank(member_index) < get_rank(best_index))) {
       best_index = member_index;

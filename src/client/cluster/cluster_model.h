@@ -27,6 +27,9 @@ class ClusterModel {
   [[nodiscard]] const ClusterMap& get_map() const { return map_history_.get_map(); }
   [[nodiscard]] Epoch get_epoch() const { return map_history_.get_epoch(); }
 
+  /// Follows each change of the map.
+  void update_sites();
+
   /// Returns whether the row or a member's incarnation may differ from those in `epoch`, which is
   /// later than the current one after a return to the servers' epoch (rule R2).
   [[nodiscard]] bool have_members_changed(PartitionId partition_id, Epoch epoch) const {
@@ -93,6 +96,8 @@ class ClusterModel {
   MapHistory map_history_;
   /// Indexed by server id.
   std::vector<std::unique_ptr<ServerHealth>> servers_;
+  /// Indexed by server id. Empty if the client has no site.
+  std::vector<bool> is_in_other_site_;
   PerDirection<CongestionWindow> link_windows_;
   ForwardingPolicy forwarding_policy_;
   std::shared_ptr<PositionLedger> ledger_ = std::make_shared<PositionLedger>();

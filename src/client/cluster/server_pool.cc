@@ -43,6 +43,7 @@ Result<void> ServerPool::apply_map_update(std::string_view update) {
 }
 
 void ServerPool::handle_map_change() {
+  cluster_.update_sites();
   for (const auto& [server_id, entry] : get_map().servers) {
     if (server_id >= servers_.size()) {
       servers_.resize(server_id + 1);

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <string>
 
 #include "base/types.h"
 
@@ -32,6 +33,8 @@ struct ClientTuning {
   std::uint64_t origin_cache_bytes = std::uint64_t{256} << 20;
   /// Offsets and sizes need not be multiples of 512 bytes.
   bool allows_unaligned_io = false;
+  /// Reads prefer the servers with this site label. May be empty.
+  std::string site;
 };
 
 }  // namespace kobalt

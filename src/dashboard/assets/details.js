@@ -18,8 +18,8 @@ const listFindings = (findings, ...subjects) =>
 
 async function createSearchView(text, { servers }) {
   const { failure, volumes = [], has_more } = await searchVolumes(text);
-  const matches = servers.filter(({ id, host, rack, address }) =>
-    String(id) === text || [host, rack, address].some((label) => label.includes(text)));
+  const matches = servers.filter(({ id, host, rack, site, address }) =>
+    String(id) === text || [host, rack, site, address].some((label) => label.includes(text)));
   return [
     failure && createNote(failure),
     volumes.length > 0 && createTable(["Volume", "Holder", "Size"], volumes.map(({ name, holder, size_bytes }) =>
@@ -62,10 +62,13 @@ function createServerView(id, { servers, findings }) {
     return [createNote("This server is not in the map.")];
   }
   return [
-    createProblems([...listFindings(findings, `rack ${server.rack}`), ...server.problems]),
+    createProblems([
+      ...listFindings(findings, `site ${server.site}`), ...listFindings(findings, `rack ${server.rack}`), ...server.problems,
+    ]),
     createList({
       State: describeState(server),
       Host: server.host,
+      ...(server.site && { Site: server.site }),
       Rack: server.rack || "–",
       Address: server.address,
       Partitions: `${formatCount(server.partition_count)}, ${formatCount(server.incomplete_partition_count)} incomplete`,

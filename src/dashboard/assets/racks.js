@@ -82,7 +82,7 @@ export function renderRacks(servers, mode) {
   const categories = CATEGORIES_BY_MODE[mode];
   const findCategory = (server) => categories.find(([, , matches]) => matches(server));
   const isDense = servers.length > MAX_LABELED_SERVER_COUNT;
-  const racks = [...Map.groupBy(servers, (server) => server.rack)];
+  const racks = [...Map.groupBy(servers, (server) => [server.site, server.rack].filter(Boolean).join(" · "))];
   racks.sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }));
 
   const container = document.getElementById("racks");

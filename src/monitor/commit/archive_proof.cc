@@ -20,8 +20,7 @@ proto::CommitId get_last_change(const proto::CommitHistory& history) {
 bool intersects_every_quorum(const proto::CommitHistory& commits, ServerPredicate is_member) {
   const auto intersects = [&](const proto::CommitSets& sets) {
     return absl::c_any_of(sets.witness_ids(), is_member) &&
-           (2 * absl::c_count_if(sets.voter_ids(), is_member) > sets.voter_ids_size() ||
-            is_mutated("recovery_proof_without_majority"));
+           (has_voter_majority(sets, is_member) || is_mutated("recovery_proof_without_majority"));
   };
   return intersects(commits.sets()) &&
          (commits.previous_sets().voter_ids().empty() || intersects(commits.previous_sets()));

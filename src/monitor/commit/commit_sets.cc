@@ -1,35 +1,41 @@
 #include "monitor/commit/commit_sets.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
+#include "monitor/commit/site_votes.h"
 #include "placement/stable_hash.h"
 
 namespace kobalt {
 namespace {
 
 /// `candidates` are in the order of preference. Returns sorted ids.
-std::vector<ServerId> select_witnesses(const ClusterMap& map,
+std::vector<ServerId> select_witnesses(const Topology& topology,
                                        const std::vector<ServerId>& candidates,
                                        ServerPredicate is_responsive) {
-  enum class Pass { kResponsiveInNewRack, kResponsive, kAny };
   std::vector<ServerId> witness_ids;
-  absl::flat_hash_set<std::string_view> racks;
-  absl::flat_hash_set<std::string_view> hosts;
-  for (const Pass pass : {Pass::kResponsiveInNewRack, Pass::kResponsive, Pass::kAny}) {
-    for (const ServerId server_id : candidates) {
-      const ServerEntry& entry = map.servers.at(server_id);
-      if (witness_ids.size() < kWitnessCount && !hosts.contains(entry.host) &&
-          (pass != Pass::kResponsiveInNewRack || !racks.contains(entry.rack)) &&
-          (pass == Pass::kAny || is_responsive(server_id))) {
-        witness_ids.push_back(server_id);
-        racks.insert(entry.rack);
-        hosts.insert(entry.host);
-      }
-    }
+  const auto count_neighbors = [&](ServerId server_id, DomainLevel level) {
+    return std::ranges::count(witness_ids, topology.get_location(server_id).*level,
+                              [&](ServerId id) { return topology.get_location(id).*level; });
+  };
+  std::vector<std::pair<ServerId, bool>> remaining;
+  remaining.reserve(candidates.size());
+  for (const ServerId server_id : candidates) {
+    remaining.emplace_back(server_id, is_responsive(server_id));
+  }
+  while (witness_ids.size() < kWitnessCount && !remaining.empty()) {
+    witness_ids.push_back(std::ranges::min(remaining, {}, [&](const auto& candidate) {
+                            const auto [server_id, responds] = candidate;
+                            return std::tuple(
+                                !responds, count_neighbors(server_id, &Location::site),
+                                responds && count_neighbors(server_id, &Location::rack) > 0);
+                          }).first);
+    std::erase_if(remaining, [&](const auto& candidate) {
+      return count_neighbors(candidate.first, &Location::host) > 0;
+    });
   }
   std::ranges::sort(witness_ids);
   return witness_ids;
@@ -45,6 +51,14 @@ bool is_witness(const proto::CommitSets& sets, ServerId server_id) {
   return absl::c_linear_search(sets.witness_ids(), server_id);
 }
 
+bool has_voter_majority(const proto::CommitSets& sets, ServerPredicate is_member,
+                        bool accepts_half) {
+  const auto member_count = absl::c_count_if(sets.voter_ids(), is_member) -
+                            absl::c_count_if(sets.uncounted_ids(), is_member);
+  const int counted_size = sets.voter_ids_size() - sets.uncounted_ids_size();
+  return member_count >= (counted_size + (accepts_half ? 1 : 2)) / 2;
+}
+
 bool has_commit_quorum(const proto::CommitSets& sets, ServerPredicate has_stored,
                        ServerPredicate has_archived, bool accepts_half) {
   if (sets.voter_ids().empty()) {
@@ -54,9 +68,8 @@ bool has_commit_quorum(const proto::CommitSets& sets, ServerPredicate has_stored
   if (witness_count == sets.witness_ids_size() && !sets.needs_majority()) {
     return true;
   }
-  const int min_voter_count = (sets.voter_ids_size() + (accepts_half ? 1 : 2)) / 2;
   return (witness_count > 0 || is_mutated("commit_without_witness")) &&
-         (absl::c_count_if(sets.voter_ids(), has_stored) >= min_voter_count ||
+         (has_voter_majority(sets, has_stored, accepts_half) ||
           is_mutated("commit_without_majority"));
 }
 
@@ -81,9 +94,18 @@ proto::CommitSets select_commit_sets(const ClusterState& state,
   std::ranges::sort(candidates, {}, [&](ServerId server_id) {
     return std::pair(!is_witness(present_sets, server_id), hash_pair(server_id, 0));
   });
-  const std::vector<ServerId> witness_ids =
-      select_witnesses(state.get_map(), candidates, is_responsive);
+  const Topology topology(state.get_map().servers);
+  const std::vector<ServerId> witness_ids = select_witnesses(topology, candidates, is_responsive);
   sets.mutable_witness_ids()->Assign(witness_ids.begin(), witness_ids.end());
+  if (has_sites(state.get_map().servers)) {
+    // A voter stays counted until it is silent and another one of its site is not.
+    std::ranges::sort(candidates, {}, [&](ServerId server_id) {
+      return std::tuple(!is_responsive(server_id),
+                        absl::c_binary_search(present_sets.uncounted_ids(), server_id), server_id);
+    });
+    const std::vector<ServerId> uncounted_ids = select_uncounted_voters(topology, candidates);
+    sets.mutable_uncounted_ids()->Assign(uncounted_ids.begin(), uncounted_ids.end());
+  }
   return sets;
 }
 

@@ -19,6 +19,11 @@ using ServerPredicate = absl::FunctionRef<bool(ServerId)>;
 bool is_voter(const proto::CommitSets& sets, ServerId server_id);
 bool is_witness(const proto::CommitSets& sets, ServerId server_id);
 
+/// Returns whether `is_member` holds for over half of the counted voters, or with `accepts_half`
+/// for half.
+bool has_voter_majority(const proto::CommitSets& sets, ServerPredicate is_member,
+                        bool accepts_half = false);
+
 /// A quorum is all witnesses, or a majority of the voters that includes one witness. A witness
 /// counts as such only with its archive. Sets without voters need no acknowledgement. With
 /// `accepts_half`, half of the voters replace the majority: they intersect every quorum, but not
@@ -27,8 +32,8 @@ bool has_commit_quorum(const proto::CommitSets& sets, ServerPredicate has_stored
                        ServerPredicate has_archived, bool accepts_half = false);
 
 /// Returns the sets that `state` should have. They keep the witnesses that are responsive, unless
-/// others cover more racks. A server without registered disks cannot vote, so it is no voter;
-/// `loses_disks` names those that the next change leaves without any.
+/// others are spread better over sites and racks. A server without registered disks cannot vote, so
+/// it is no voter; `loses_disks` names those that the next change leaves without any.
 proto::CommitSets select_commit_sets(
     const ClusterState& state, const proto::CommitSets& present_sets, ServerPredicate is_responsive,
     ServerPredicate loses_disks = [](ServerId) { return false; });

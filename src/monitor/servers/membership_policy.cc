@@ -6,9 +6,12 @@
 #include <string_view>
 
 #include "base/map_lookup.h"
+#include "base/mutation.h"
 #include "base/units.h"
 #include "monitor/servers/abandoned_copies.h"
 #include "monitor/servers/registration.h"
+#include "monitor/servers/sites.h"
+#include "placement/topology.h"
 
 namespace kobalt {
 namespace {
@@ -19,18 +22,33 @@ constexpr std::uint32_t kMaxRejoinDelays = 4;
 
 /// Fails if so many servers are down that a network or power failure is the likely cause. Their
 /// copies will probably return, and rebuilding them would overload the rest.
-Result<void> validate_failure_extent(const ClusterMap& map, const ServerIdSet& down_servers) {
-  absl::btree_set<std::string_view> hosts;
-  absl::btree_set<std::string_view> racks;
-  for (const ServerId server_id : down_servers) {
-    hosts.insert(map.servers.at(server_id).host);
-    racks.insert(map.servers.at(server_id).rack);
+Result<void> validate_failure_extent(const ClusterMap& map, const ServerTracker& tracker,
+                                     const ServerIdSet& down_servers) {
+  if (down_servers.empty()) {
+    return {};
   }
-  const bool is_one_rack = racks.size() == 1 && !racks.begin()->empty() &&
-                           std::ranges::any_of(map.servers, [&](const auto& server) {
-                             return !racks.contains(server.second.rack);
-                           });
-  if (hosts.size() <= 2 || is_one_rack || 10 * down_servers.size() <= map.servers.size()) {
+  const Topology topology(map.servers);
+  absl::btree_set<std::uint32_t> hosts;
+  absl::btree_set<std::uint32_t> racks;
+  for (const ServerId server_id : down_servers) {
+    hosts.insert(topology.get_location(server_id).host);
+    racks.insert(topology.get_location(server_id).rack);
+  }
+  const bool is_small = hosts.size() <= 2 || 10 * down_servers.size() <= map.servers.size();
+  // Without three other sites, a rebuild would give up their separation, and move back later.
+  if (const std::vector<std::string> sites = list_failed_sites(map, tracker, down_servers);
+      !sites.empty() && (!is_small || topology.get_site_count() < kReplicaCount + sites.size()) &&
+      !is_mutated("sites_rebuild_failed_site")) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "every server of site {} is down; restore them, or run `kobalt server "
+                      "remove` on those that are lost for good",
+                      fmt::join(sites, " and "));
+  }
+  const bool is_one_rack =
+      racks.size() == 1 && std::ranges::any_of(map.servers, [&](const auto& server) {
+        return !racks.contains(topology.get_location(server.first).rack);
+      });
+  if (is_small || is_one_rack) {
     return {};
   }
   return make_error(ErrorCode::kFailedPrecondition,
@@ -61,6 +79,7 @@ MembershipPolicy::MembershipPolicy(ServerTracker& tracker, const MonitorOptions&
     : tracker_(tracker), options_(options) {}
 
 void MembershipPolicy::update_members(ChangeDraft& draft, bool is_salvaging) {
+  adopt_reported_sites(draft, tracker_);
   replace_lost_servers(draft);
   evacuate_unreachable_servers(draft);
   const ClusterState& state = draft.get_state();
@@ -138,7 +157,7 @@ void MembershipPolicy::replace_lost_servers(ChangeDraft& draft) {
       lost_servers.insert(server_id);
     }
   }
-  const Result<void> extent = validate_failure_extent(state.get_map(), down_servers);
+  const Result<void> extent = validate_failure_extent(state.get_map(), tracker_, down_servers);
   tracker_.set_mass_failure(!extent);
   if (lost_servers.empty() && (extent || !is_any_overdue)) {
     refusal_reason_.clear();
@@ -147,7 +166,7 @@ void MembershipPolicy::replace_lost_servers(ChangeDraft& draft) {
   // Heartbeats that are only late must not hide a lasting reason from the status.
   const Result<void> validity =
       extent.and_then([&] { return validate_capacity(draft, lost_servers); }).and_then([&] {
-        return validate_failure_extent(state.get_map(), silent_servers);
+        return validate_failure_extent(state.get_map(), tracker_, silent_servers);
       });
   if (!validity) {
     if (std::exchange(refusal_reason_, validity.error().message).empty()) {
@@ -185,7 +204,7 @@ void MembershipPolicy::evacuate_unreachable_servers(const ChangeDraft& draft) {
         !evacuated_servers.insert(server_id).second) {
       continue;
     }
-    if (validate_failure_extent(state.get_map(), unreachable_servers) &&
+    if (validate_failure_extent(state.get_map(), tracker_, unreachable_servers) &&
         validate_capacity(draft, evacuated_servers)) {
       spdlog::warn("the partitions of server {} move away, because it is unreachable", server_id);
       assessment.is_evacuated = true;
@@ -230,6 +249,7 @@ MembershipPolicy::RemainingSpace MembershipPolicy::sum_remaining_space(
     if (entry != nullptr && entry->weight > 0 && !leaving.contains(server_id)) {
       const std::uint64_t capacity_bytes = tracker_.get_usable_space(server_id).capacity_bytes;
       space.host_capacities[entry->host] += capacity_bytes;
+      space.site_capacities[entry->site] += capacity_bytes;
       space.total.capacity_bytes += capacity_bytes;
     }
   }
@@ -238,7 +258,7 @@ MembershipPolicy::RemainingSpace MembershipPolicy::sum_remaining_space(
 
 Result<void> MembershipPolicy::validate_capacity(const ChangeDraft& draft,
                                                  const ServerIdSet& leaving) const {
-  const auto [space, hosts] = sum_remaining_space(draft, leaving);
+  const auto [space, hosts, sites] = sum_remaining_space(draft, leaving);
   if (hosts.size() < kReplicaCount) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "only {} hosts would remain for {} replicas; add a server", hosts.size(),
@@ -258,11 +278,25 @@ Result<void> MembershipPolicy::validate_drain(const ChangeDraft& draft,
   return validate_capacity(draft, leaving).and_then([&]() -> Result<void> {
     const RemainingSpace space = sum_remaining_space(draft, leaving);
     const std::uint64_t copy_bytes = space.total.used_bytes / kReplicaCount;
-    std::uint64_t room_bytes = 0;
-    for (const auto& [host, capacity_bytes] : space.host_capacities) {
-      room_bytes += std::min<std::uint64_t>(copy_bytes, kNearlyFullFraction * capacity_bytes);
+    const auto has_room = [&](const CapacityByLabel& capacities, std::uint32_t max_copy_count) {
+      std::uint64_t room_bytes = 0;
+      for (const auto& [label, capacity_bytes] : capacities) {
+        room_bytes += std::min<std::uint64_t>(max_copy_count * copy_bytes,
+                                              kNearlyFullFraction * capacity_bytes);
+      }
+      return room_bytes >= kReplicaCount * copy_bytes;
+    };
+    // The copies of a server that is down need a rebuild more than they need separate sites.
+    if (has_sites(draft.get_state().get_map().servers) &&
+        std::ranges::any_of(leaving, [this](ServerId id) { return tracker_.is_up(id); }) &&
+        !has_room(space.site_capacities,
+                  get_max_replicas_per_domain(space.site_capacities.size()))) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} copies of {} in {} sites would fill the smaller sites over 85%; add "
+                        "servers there, or drain a whole site with --site",
+                        kReplicaCount, format_size(copy_bytes), space.site_capacities.size());
     }
-    if (room_bytes < kReplicaCount * copy_bytes) {
+    if (!has_room(space.host_capacities, 1)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{} copies of {} on different hosts would fill the smaller hosts over 85%; "
                         "add servers or delete volumes",

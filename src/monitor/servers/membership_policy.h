@@ -39,9 +39,12 @@ class MembershipPolicy {
     Duration last_time{};
   };
 
+  using CapacityByLabel = absl::btree_map<std::string_view, std::uint64_t>;
+
   struct RemainingSpace {
     SpaceUsage total;
-    absl::btree_map<std::string_view, std::uint64_t> host_capacities;
+    CapacityByLabel host_capacities;
+    CapacityByLabel site_capacities;
   };
 
   void replace_lost_servers(ChangeDraft& draft);
@@ -53,7 +56,8 @@ class MembershipPolicy {
   /// Succeeds if the other servers can take over the partitions of `leaving`.
   [[nodiscard]] Result<void> validate_capacity(const ChangeDraft& draft,
                                                const ServerIdSet& leaving) const;
-  /// Also requires that the data fits if each host stores at most one copy of it.
+  /// Also requires that the data fits if each host stores at most one copy of it, and each site
+  /// its share of the copies.
   [[nodiscard]] Result<void> validate_drain(const ChangeDraft& draft,
                                             const ServerIdSet& leaving) const;
   [[nodiscard]] RemainingSpace sum_remaining_space(const ChangeDraft& draft,

@@ -92,6 +92,7 @@ PlanCache::Inputs PlanCache::collect_inputs() const {
     total.used_bytes += tracker_.get_space(server_id).used_bytes;
     inputs.servers[server_id] = {.host = entry.host,
                                  .rack = entry.rack,
+                                 .site = entry.site,
                                  .weight = assessment.is_evacuated ? 0 : entry.weight};
     if (entry.weight > 0 && !can_receive_replicas(tracker_, server_id)) {
       inputs.non_receiving_servers.insert(server_id);

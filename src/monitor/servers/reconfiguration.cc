@@ -22,7 +22,8 @@ Reconfiguration::Reconfiguration(ChangeDraft& draft, const ServerTracker& tracke
       state_(draft.get_state()),
       map_(state_.get_map()),
       tracker_(tracker),
-      assignment_(assignment) {
+      assignment_(assignment),
+      topology_(map_.servers) {
   for (const auto& [server_id, record] : state_.get_servers()) {
     is_lost_.resize(std::size_t{server_id} + 1);
     is_lost_[server_id] = record.is_replaced() || record.disks().empty();
@@ -224,18 +225,6 @@ bool Reconfiguration::can_begin_rebalance(PartitionId partition_id, const Server
   });
 }
 
-std::size_t Reconfiguration::count_shared_labels(const ServerSet& servers,
-                                                 std::string ServerEntry::* label) const {
-  std::size_t pair_count = 0;
-  for (std::size_t index = 0; index < servers.size(); ++index) {
-    const std::string& value = map_.servers.at(servers[index]).*label;
-    pair_count += std::count_if(servers.begin(), servers.begin() + index, [&](ServerId other_id) {
-      return !value.empty() && map_.servers.at(other_id).*label == value;
-    });
-  }
-  return pair_count;
-}
-
 /// Replaces one replica of those that the plan moves. The other two are then a quorum, so a seal
 /// does not wait until a new member has copied every layer of its chunk (rule R6).
 ServerSet Reconfiguration::select_rebalance_target(PartitionId partition_id) const {
@@ -250,9 +239,11 @@ ServerSet Reconfiguration::select_rebalance_target(PartitionId partition_id) con
     return is_planned(server_id) ||
            tracker_.get_copy_state(server_id, partition_id) == CopyState::kComplete;
   };
-  const std::size_t max_shared_rack_count =
-      std::max(count_shared_labels(replicas, &ServerEntry::rack),
-               count_shared_labels(planned, &ServerEntry::rack));
+  const auto keeps_separation = [&](const ServerSet& target, DomainLevel level) {
+    return topology_.count_shared_domains(target, level) <=
+           std::max(topology_.count_shared_domains(replicas, level),
+                    topology_.count_shared_domains(planned, level));
+  };
   for (const ServerId leaving_id : replicas) {
     for (const ServerId joining_id : planned) {
       if (is_planned(leaving_id) || replicas.contains(joining_id)) {
@@ -263,8 +254,8 @@ ServerSet Reconfiguration::select_rebalance_target(PartitionId partition_id) con
         target.push_back(server_id == leaving_id ? joining_id : server_id);
       }
       if (std::ranges::all_of(target, can_stay) &&
-          count_shared_labels(target, &ServerEntry::host) == 0 &&
-          count_shared_labels(target, &ServerEntry::rack) <= max_shared_rack_count) {
+          topology_.count_shared_domains(target, &Location::host) == 0 &&
+          keeps_separation(target, &Location::rack) && keeps_separation(target, &Location::site)) {
         return target;
       }
     }
@@ -275,12 +266,10 @@ ServerSet Reconfiguration::select_rebalance_target(PartitionId partition_id) con
 /// Keeps every survivor, even if the plan moves it too, so that the commit needs no copy.
 ServerSet Reconfiguration::select_rebuild_target(PartitionId partition_id) const {
   ServerSet target = get_survivors(partition_id);
-  for (const auto label : {&ServerEntry::rack, &ServerEntry::host}) {
+  for (const DomainLevel level : {&Location::site, &Location::rack, &Location::host}) {
     for (const ServerId candidate : assignment_[partition_id]) {
-      const ServerEntry& entry = map_.servers.at(candidate);
       const bool is_separate = std::ranges::none_of(target, [&](ServerId server_id) {
-        const ServerEntry& other = map_.servers.at(server_id);
-        return other.host == entry.host || other.*label == entry.*label;
+        return topology_.get_location(server_id).*level == topology_.get_location(candidate).*level;
       });
       if (is_separate && target.size() < kReplicaCount) {
         target.push_back(candidate);

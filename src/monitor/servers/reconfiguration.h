@@ -6,6 +6,7 @@
 #include "monitor/servers/plan_cache.h"
 #include "monitor/servers/server_tracker.h"
 #include "monitor/state/change_draft.h"
+#include "placement/topology.h"
 
 namespace kobalt {
 
@@ -48,9 +49,6 @@ class Reconfiguration {
   [[nodiscard]] bool is_move_obsolete(PartitionId partition_id) const;
   [[nodiscard]] bool can_commit_move(PartitionId partition_id) const;
   [[nodiscard]] bool can_begin_rebalance(PartitionId partition_id, const ServerSet& target) const;
-  /// Returns the number of pairs of `servers` that have the same nonempty `label`.
-  [[nodiscard]] std::size_t count_shared_labels(const ServerSet& servers,
-                                                std::string ServerEntry::* label) const;
   [[nodiscard]] ServerSet select_rebalance_target(PartitionId partition_id) const;
   [[nodiscard]] ServerSet select_rebuild_target(PartitionId partition_id) const;
   void remove_lost_replica(PartitionId partition_id);
@@ -66,6 +64,7 @@ class Reconfiguration {
   const ClusterMap& map_;
   const ServerTracker& tracker_;
   const Assignment& assignment_;
+  Topology topology_;
   /// Both are indexed by server id.
   std::vector<bool> is_lost_;
   std::vector<std::uint32_t> incoming_move_counts_;

@@ -10,6 +10,7 @@
 #include "base/mutation.h"
 #include "base/units.h"
 #include "monitor/servers/disk_records.h"
+#include "monitor/servers/sites.h"
 #include "protocol/messages/commit_methods.h"
 
 namespace kobalt {
@@ -27,7 +28,8 @@ bool have_equal_positions(const DiskStates& left, const DiskStates& right) {
 Result<void> validate_description(const proto::RegisterServerRequest& request) {
   if (request.address().empty() || request.host().empty() || !is_valid_label(request.address()) ||
       !is_valid_label(request.host()) || !is_valid_label(request.rack()) ||
-      !is_valid_label(request.machine_id()) || request.disks_size() > kMaxDiskCount) {
+      !is_valid_label(request.site()) || !is_valid_label(request.machine_id()) ||
+      request.disks_size() > kMaxDiskCount) {
     return make_error(ErrorCode::kInvalidArgument,
                       "server_id={} needs an address and a host, labels of at most {} bytes "
                       "without control characters, and at most {} disks",
@@ -297,6 +299,10 @@ Result<proto::RegisterServerReply> register_server(ChangeDraft& draft, const Ser
       !validity) {
     return forward_error(validity);
   }
+  const Result<std::string> site = select_site(draft, request);
+  if (!site) {
+    return forward_error(site);
+  }
   spdlog::info("server {} registers incarnation={} at {} with disk_count={}", server_id,
                request.incarnation(), request.address(), request.disks_size());
   reply.set_was_stopped_cleanly(registered == 0 || previous->is_stopped_cleanly());
@@ -323,6 +329,7 @@ Result<proto::RegisterServerReply> register_server(ChangeDraft& draft, const Ser
   draft.put_entry(server_id, {.address = request.address(),
                               .host = request.host(),
                               .rack = select_rack(draft.find_entry(server_id), request),
+                              .site = *site,
                               .incarnation = request.incarnation()});
   update_weight(draft, server_id);
   return reply;

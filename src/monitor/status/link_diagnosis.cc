@@ -8,6 +8,7 @@
 
 #include "base/mutation.h"
 #include "monitor/status/findings.h"
+#include "placement/topology.h"
 
 namespace kobalt {
 namespace {
@@ -128,24 +129,37 @@ std::optional<Fault> diagnose_server(const ServerTally& tally,
                                                       : tally.all.find_impairment();
 }
 
-/// Names a rack in place of its servers if they all have the same fault.
-void add_server_findings(const absl::btree_map<ServerId, Fault>& faults, const ClusterMap& map,
+/// Names a site or a rack in place of its servers if they all have the same fault.
+void add_server_findings(absl::btree_map<ServerId, Fault> faults, const ClusterMap& map,
                          LinkDiagnosis& diagnosis) {
-  absl::btree_map<std::pair<std::string_view, Fault>, std::vector<ServerId>> groups;
-  for (const auto& [server_id, fault] : faults) {
-    groups[{map.servers.at(server_id).rack, fault}].push_back(server_id);
-    diagnosis.impaired_ids.insert(server_id);
+  if (faults.empty()) {
+    return;
   }
-  for (const auto& [key, server_ids] : groups) {
-    const auto rack_size = std::ranges::count_if(
-        map.servers, [rack = key.first](const auto& server) { return server.second.rack == rack; });
-    if (!key.first.empty() && rack_size > 1 && std::ssize(server_ids) == rack_size) {
-      diagnosis.findings.push_back(describe_fault(fmt::format("rack {}", key.first), key.second));
-      continue;
+  const Topology topology(map.servers);
+  for (const DomainLevel level : {&Location::site, &Location::rack}) {
+    const bool is_site = level == &Location::site;
+    absl::btree_map<std::pair<std::uint32_t, Fault>, std::vector<ServerId>> groups;
+    for (const auto& [server_id, fault] : faults) {
+      groups[{topology.get_location(server_id).*level, fault}].push_back(server_id);
+      diagnosis.impaired_ids.insert(server_id);
     }
-    for (const ServerId server_id : server_ids) {
-      diagnosis.findings.push_back(describe_fault(fmt::format("server {}", server_id), key.second));
+    for (const auto& [key, server_ids] : groups) {
+      const ServerEntry& entry = map.servers.at(server_ids.front());
+      const auto domain_size = std::ranges::count(map.servers, key.first, [&](const auto& server) {
+        return topology.get_location(server.first).*level;
+      });
+      if ((is_site ? topology.get_site_count() > 1 : !entry.rack.empty()) && domain_size > 1 &&
+          std::ssize(server_ids) == domain_size) {
+        diagnosis.findings.push_back(
+            describe_fault(is_site ? "site " + entry.site : "rack " + entry.rack, key.second));
+        for (const ServerId server_id : server_ids) {
+          faults.erase(server_id);
+        }
+      }
     }
+  }
+  for (const auto& [server_id, fault] : faults) {
+    diagnosis.findings.push_back(describe_fault(fmt::format("server {}", server_id), fault));
   }
 }
 

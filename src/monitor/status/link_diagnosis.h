@@ -57,7 +57,7 @@ struct LinkDiagnosis {
   std::size_t sound_gateway_count = 0;
 };
 
-/// Attributes each faulty link to the rack, server or gateway that explains the most of them.
+/// Attributes each faulty link to the site, rack, server or gateway that explains the most of them.
 /// Requires that the map has every server of `links`.
 LinkDiagnosis diagnose_links(const LinkMatrix& links, const ClusterMap& map);
 

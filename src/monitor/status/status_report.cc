@@ -9,6 +9,7 @@
 #include "monitor/servers/disk_listing.h"
 #include "monitor/status/awaited_members.h"
 #include "monitor/status/findings.h"
+#include "monitor/status/layout_findings.h"
 #include "monitor/status/scrub_status.h"
 #include "placement/assignment_statistics.h"
 
@@ -239,7 +240,9 @@ proto::ClusterStatus build_cluster_status(const StatusInputs& inputs) {
     status.set_health(needs_attention ? proto::HEALTH_DEGRADED : proto::HEALTH_OK);
     status.set_is_fully_replicated(true);
   }
+  add_findings(list_site_outages(inputs.state, inputs.tracker), Severity::kDegraded, status);
   add_problems(inputs, status);
+  add_findings(list_layout_findings(inputs.state), Severity::kNotice, status);
   add_findings(list_awaited_members(inputs.state, inputs.tracker), Severity::kDegraded, status);
   status.mutable_problems()->Add(placement_problems.begin(), placement_problems.end());
   if (disks.balancing_server_count > 0) {
@@ -266,6 +269,7 @@ proto::ListServersReply build_server_list(const ClusterState& state, const Serve
     server.set_address(entry.address);
     server.set_host(entry.host);
     server.set_rack(entry.rack);
+    server.set_site(entry.site);
     server.set_weight(entry.weight);
     server.set_incarnation(entry.incarnation);
     server.set_membership(record.membership());
