@@ -1,0 +1,298 @@
+#include "backup/backup_lifecycle.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "backup/block_index.h"
+#include "backup/task_pipeline.h"
+
+namespace kobalt {
+namespace {
+
+using Kind = BackupRecordKind;
+using KeySet = absl::flat_hash_set<std::string>;
+
+constexpr unsigned kRandomSequenceBits = 20;
+constexpr int kMaxCollectionAttemptCount = 5;
+
+std::uint64_t get_start_unix_milliseconds(BackupId id) {
+  return id.sequence >> kRandomSequenceBits;
+}
+
+std::uint64_t generate_sequence(const StoredBackup* base) {
+  std::uint32_t random = 0;
+  generate_random_bytes(std::as_writable_bytes(std::span(&random, 1)));
+  const auto now = std::chrono::duration_cast<std::chrono::milliseconds>(
+      std::chrono::system_clock::now().time_since_epoch());
+  const std::uint64_t start = std::max<std::uint64_t>(
+      now.count(), base == nullptr ? 0 : get_start_unix_milliseconds(base->id) + 1);
+  return start << kRandomSequenceBits | random % (1U << kRandomSequenceBits);
+}
+
+Result<void> expect_record(const Repository& repository, BackupId id, Kind kind, bool is_expected) {
+  return repository.has_record(id, kind).and_then([&](bool exists) -> Result<void> {
+    if (exists != is_expected) {
+      return make_error(ErrorCode::kConflict, "another process has deleted backup {} meanwhile",
+                        id.format_text());
+    }
+    return {};
+  });
+}
+
+/// The tombstone is read first, because it is deleted after the begin record.
+Result<void> check_not_condemned(const Repository& repository, BackupId id) {
+  return expect_record(repository, id, Kind::kTombstone, false).and_then([&] {
+    return expect_record(repository, id, Kind::kBegin, true);
+  });
+}
+
+/// Once this succeeds, no collection deletes what `base` refers to.
+Result<void> begin_backup(const Repository& repository, const StoredBackup& backup,
+                          const StoredBackup* base) {
+  ObjectStore& store = repository.get_store();
+  const std::string& template_id = backup.manifest.template_id();
+  Result<void> result =
+      store.put_object(get_record_key(backup.id, Kind::kBegin), to_byte_span(template_id));
+  if (result && !template_id.empty()) {
+    result = BackupId::parse_text(template_id).and_then([&](BackupId id) {
+      return store.put_object(get_pin_prefix(id) + backup.id.format_text(), {});
+    });
+  }
+  if (!result || base == nullptr) {
+    return result;
+  }
+  return base->id.family == backup.id.family
+             ? expect_record(repository, base->id, Kind::kBegin, true)
+             : check_not_condemned(repository, base->id);
+}
+
+/// Writes the tombstone, and then deletes the begin record if `is_still_unused`.
+Result<void> unlink_if_unused(const Repository& repository, BackupId id,
+                              absl::FunctionRef<Result<bool>()> is_still_unused) {
+  ObjectStore& store = repository.get_store();
+  const std::string begin_key = get_record_key(id, Kind::kBegin);
+  const Result<std::string> begin = store.get_object(begin_key, {});
+  if (!begin) {
+    return begin.error().code == ErrorCode::kNotFound ? Result<void>() : forward_error(begin);
+  }
+  return store.put_object(get_record_key(id, Kind::kTombstone), to_byte_span(*begin))
+      .and_then(is_still_unused)
+      .and_then([&](bool is_unused) {
+        return is_unused ? store.delete_object(begin_key) : Result<void>();
+      });
+}
+
+Result<void> delete_objects(ObjectStore& store, const std::vector<std::string>& keys) {
+  return process_in_parallel(
+      keys,
+      [&](const std::string& key) { return store.delete_object(key).map([] { return true; }); },
+      [](bool /*is_deleted*/) { return Result<void>(); });
+}
+
+/// Adds the packs of the backup's own family that it refers to.
+Result<void> mark_packs(const Repository& repository, BackupId id, KeySet& visited_nodes,
+                        KeySet& live_packs) {
+  const auto enter_node = [&](const proto::FrameLocation& node) {
+    if (node.family() != id.family || !visited_nodes.insert(node.SerializeAsString()).second) {
+      return false;
+    }
+    live_packs.insert(get_pack_key(node));
+    return true;
+  };
+  const auto visit_leaf = [&](const std::vector<BackupExtent>& extents) {
+    for (const BackupExtent& extent : extents) {
+      live_packs.insert(get_pack_key(*extent.frame));
+    }
+    return Result<void>();
+  };
+  const auto forward = [](const Error& error) { return Result<void>(tl::unexpected(error)); };
+  Result<void> result = repository.read_manifest(id).and_then([&](const StoredBackup& backup) {
+    return visit_index(repository, backup.manifest.root(), {enter_node, visit_leaf, forward});
+  });
+  // The backups that were based on a deleted one may be missing from the listing.
+  return result
+             ? result
+             : expect_record(repository, id, Kind::kBegin, true).and_then([&] { return result; });
+}
+
+/// The tombstone is deleted last, so that the next collection repeats an interrupted call.
+Result<void> delete_records(const Repository& repository, BackupId id, BackupRecords records) {
+  ObjectStore& store = repository.get_store();
+  const std::string tombstone_key = get_record_key(id, Kind::kTombstone);
+  std::erase(records.keys, tombstone_key);
+  const Result<std::string> tombstone = store.get_object(tombstone_key, {});
+  if (!tombstone && tombstone.error().code != ErrorCode::kNotFound) {
+    return forward_error(tombstone);
+  }
+  Result<void> result = delete_objects(store, records.keys);
+  if (const auto template_id = tombstone.and_then(BackupId::parse_text); result && template_id) {
+    result = store.delete_object(get_pin_prefix(*template_id) + id.format_text()).and_then([&] {
+      return release_template(repository, *template_id);
+    });
+  }
+  return result.and_then([&] { return store.delete_object(tombstone_key); });
+}
+
+Result<bool> collect_once(const Repository& repository, std::uint64_t family) {
+  ObjectStore& store = repository.get_store();
+  // The packs are listed first, so that the second listing has each one's writer.
+  auto packs = store.list_keys(get_pack_prefix(family), ObjectStore::kAllKeys);
+  const Result<BackupListing> listing =
+      packs.and_then([&](const auto& /*keys*/) { return repository.list_records(family); });
+  if (!listing) {
+    return forward_error(listing);
+  }
+  if (std::ranges::any_of(*listing, [](const auto& entry) { return entry.second.is_pending(); })) {
+    return false;
+  }
+  KeySet visited_nodes;
+  KeySet live_packs;
+  Result<void> result;
+  for (const auto& [id, records] : *listing) {
+    if (result && records.has_begin) {
+      result = mark_packs(repository, id, visited_nodes, live_packs);
+    }
+  }
+  std::erase_if(*packs, [&](const std::string& key) { return live_packs.contains(key); });
+  result = result.and_then([&] { return delete_objects(store, *packs); });
+  for (const auto& entry : *listing) {
+    // A page of the listing may end between the records of a backup that is just being written.
+    if (result && !entry.second.has_begin) {
+      result = repository.has_record(entry.first, Kind::kBegin).and_then([&](bool has_begin) {
+        return has_begin ? Result<void>() : delete_records(repository, entry.first, entry.second);
+      });
+    }
+  }
+  return result.map([] { return true; });
+}
+
+}  // namespace
+
+Result<StoredBackup> write_backup(const Repository& repository, std::uint64_t family,
+                                  proto::BackupManifest manifest, const StoredBackup* base,
+                                  BackupSource& source) {
+  StoredBackup backup{{family, generate_sequence(base)}, std::move(manifest)};
+  if (base != nullptr) {
+    KOBALT_CHECK(base->id.family == family || base->manifest.is_template());
+    KOBALT_CHECK(base->manifest.size_bytes() <= backup.manifest.size_bytes());
+    *backup.manifest.mutable_root() = base->manifest.root();
+    backup.manifest.set_template_id(base->id.family == family ? base->manifest.template_id()
+                                                              : base->id.format_text());
+  }
+  return begin_backup(repository, backup, base)
+      .and_then([&] { return upload_content(repository, source, backup); })
+      .and_then(
+          [&] { return repository.write_record(backup.id, Kind::kManifest, backup.manifest); })
+      .and_then([&] { return check_not_condemned(repository, backup.id); })
+      .map([&] { return backup; })
+      .or_else([&](const Error& /*error*/) {
+        // If this fails too, the family's next backup repeats it.
+        std::ignore = unlink_backup(repository, backup.id);
+      });
+}
+
+Result<void> verify_records(const Repository& repository, const StoredBackup& backup) {
+  const auto expect_content = [&](const std::string& key, const std::string& expected) {
+    const Result<std::string> content = repository.get_store().get_object(key, {});
+    if (content ? *content != expected : content.error().code == ErrorCode::kNotFound) {
+      return Result<void>(make_error(ErrorCode::kCorrupted, "object {} is {}", key,
+                                     content ? "damaged" : "missing"));
+    }
+    return content.map([](const std::string& /*text*/) {});
+  };
+  const std::string& template_id = backup.manifest.template_id();
+  Result<void> result = expect_content(get_record_key(backup.id, Kind::kBegin), template_id);
+  if (!result || template_id.empty()) {
+    return result;
+  }
+  return BackupId::parse_text(template_id).and_then([&](BackupId id) {
+    return expect_content(get_pin_prefix(id) + backup.id.format_text(), "")
+        .and_then([&] { return repository.read_manifest(id); })
+        .map_error([&](const Error& error) {
+          return error.code == ErrorCode::kNotFound
+                     ? Error{ErrorCode::kCorrupted,
+                             fmt::format("object {} is missing",
+                                         get_record_key(id, Kind::kManifest))}
+                     : error;
+        })
+        .and_then([&](const StoredBackup& origin) { return verify_records(repository, origin); });
+  });
+}
+
+Result<void> unlink_backup(const Repository& repository, BackupId id) {
+  Result<void> result = unlink_if_unused(repository, id, [] { return Result<bool>(true); });
+  // A full target has no room for the tombstone, without which only a pin may remain.
+  return get_error_code(result) == ErrorCode::kNoSpace
+             ? repository.get_store().delete_object(get_record_key(id, Kind::kBegin))
+             : result;
+}
+
+Result<void> abort_pending_backups(const Repository& repository, const BackupListing& listing,
+                                   std::uint64_t max_start_milliseconds) {
+  Result<void> result;
+  for (const auto& entry : listing) {
+    if (result && entry.second.is_pending() &&
+        get_start_unix_milliseconds(entry.first) <= max_start_milliseconds) {
+      result = unlink_if_unused(repository, entry.first, [&] {
+        return repository.has_record(entry.first, Kind::kManifest).map(std::logical_not());
+      });
+    }
+  }
+  return result;
+}
+
+Result<void> release_template(const Repository& repository, BackupId id) {
+  const auto is_unpinned = [&] {
+    return repository.get_store().list_keys(get_pin_prefix(id), 1).map([](const auto& pins) {
+      return pins.empty();
+    });
+  };
+  return is_unpinned().and_then([&](bool is_unused) -> Result<void> {
+    if (!is_unused) {
+      return {};
+    }
+    // The id is from a record that is not authenticated.
+    const Result<StoredBackup> backup = repository.read_manifest(id);
+    if (!backup || !backup->manifest.is_template()) {
+      return backup || backup.error().code == ErrorCode::kNotFound ? Result<void>()
+                                                                   : forward_error(backup);
+    }
+    return unlink_if_unused(repository, id, is_unpinned)
+        .and_then([&] { return collect_garbage(repository, id.family); })
+        .map([](bool /*is_collected*/) {});
+  });
+}
+
+Result<bool> collect_garbage(const Repository& repository, std::uint64_t family) {
+  for (int attempt = 1;; ++attempt) {
+    Result<bool> result = collect_once(repository, family);
+    if (get_error_code(result) != ErrorCode::kConflict || attempt == kMaxCollectionAttemptCount) {
+      return result;
+    }
+  }
+}
+
+Result<void> visit_backups(const Repository& repository, const BackupListing& listing,
+                           absl::FunctionRef<void(Result<StoredBackup>)> visitor) {
+  std::vector<BackupId> ids;
+  for (const auto& [id, records] : listing) {
+    if (records.is_complete()) {
+      ids.push_back(id);
+    }
+  }
+  const auto read_manifest = [&](BackupId id) {
+    return Result<Result<StoredBackup>>(tl::in_place, repository.read_manifest(id));
+  };
+  return process_in_parallel(ids, read_manifest, [&](Result<StoredBackup> backup) -> Result<void> {
+    if (backup || backup.error().code == ErrorCode::kCorrupted) {
+      visitor(std::move(backup));
+    } else if (backup.error().code != ErrorCode::kNotFound) {
+      return forward_error(backup);
+    }
+    return {};
+  });
+}
+
+}  // namespace kobalt

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "backup/backup_content.h"
+
+// Creates and deletes backups without locks. Any number of processes, of any cluster, may call
+// these functions at once, and stop at any point. docs/backup-format.md has the protocol.
+
+namespace kobalt {
+
+/// Stores `source`, whose changes are relative to `base`, or to zeros without one. The base is in
+/// the same `family`, or else a template. Fails with kConflict if it is being deleted, or if
+/// another process has aborted this backup.
+Result<StoredBackup> write_backup(const Repository& repository, std::uint64_t family,
+                                  proto::BackupManifest manifest, const StoredBackup* base,
+                                  BackupSource& source);
+
+/// Fails with kCorrupted unless the records that keep the backup's template are intact.
+Result<void> verify_records(const Repository& repository, const StoredBackup& backup);
+
+/// Ends the listing of a complete or pending backup. collect_garbage frees its space.
+Result<void> unlink_backup(const Repository& repository, BackupId id);
+
+/// Unlinks each pending backup of `listing` that began by `max_start_milliseconds`, a Unix time,
+/// unless its writer may have reported a success meanwhile.
+Result<void> abort_pending_backups(const Repository& repository, const BackupListing& listing,
+                                   std::uint64_t max_start_milliseconds = UINT64_MAX);
+
+/// Unlinks a template that no backup uses, and frees its space.
+Result<void> release_template(const Repository& repository, BackupId id);
+
+/// Deletes the objects of `family` that no backup needs, and the templates that only its deleted
+/// backups have used. Returns false, and deletes nothing, while one of its backups is pending.
+Result<bool> collect_garbage(const Repository& repository, std::uint64_t family);
+
+/// Passes the complete backups of `listing`, templates included, to `visitor` in ascending order.
+/// It receives an error for each one whose manifest is damaged.
+Result<void> visit_backups(const Repository& repository, const BackupListing& listing,
+                           absl::FunctionRef<void(Result<StoredBackup>)> visitor);
+
+}  // namespace kobalt

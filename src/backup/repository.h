@@ -1,0 +1,124 @@
+#pragma once
+
+#include <compare>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "backup/backup_format.pb.h"
+#include "backup/frame_codec.h"
+#include "backup/object_store.h"
+
+namespace kobalt {
+
+struct BackupId {
+  /// Identifies one volume of one cluster.
+  std::uint64_t family = 0;
+  /// Greater than that of the backup's base.
+  std::uint64_t sequence = 0;
+
+  static Result<BackupId> parse_text(std::string_view text);
+  static BackupId get_writer(const proto::FrameLocation& frame) {
+    return {frame.family(), frame.sequence()};
+  }
+  [[nodiscard]] std::string format_text() const;
+
+  friend auto operator<=>(const BackupId&, const BackupId&) = default;
+};
+
+enum class BackupRecordKind : std::uint8_t { kBegin, kManifest, kTombstone, kBridge };
+
+/// The records of one backup that a listing has found.
+struct BackupRecords {
+  bool has_begin = false;
+  bool has_manifest = false;
+  bool has_tombstone = false;
+  bool has_bridge = false;
+  /// Includes the remains of interrupted uploads.
+  std::vector<std::string> keys;
+
+  [[nodiscard]] bool is_complete() const { return has_begin && has_manifest; }
+  [[nodiscard]] bool is_pending() const { return has_begin && !has_manifest; }
+};
+
+using BackupListing = std::map<BackupId, BackupRecords>;
+
+struct StoredBackup {
+  BackupId id;
+  proto::BackupManifest manifest;
+};
+
+// The keys of docs/backup-format.md.
+std::string get_record_key(BackupId id, BackupRecordKind kind);
+std::string get_pack_prefix(std::uint64_t family);
+std::string get_pack_key(const proto::FrameLocation& frame);
+std::string get_pin_prefix(BackupId template_id);
+
+/// A backup target with its key. Every method blocks and is thread-safe.
+class Repository {
+ public:
+  /// Fails unless the target is initialized, with the key in the file.
+  static Result<Repository> open_target(const ObjectStoreOptions& options,
+                                        const std::string& key_path);
+  /// Like open_target, but initializes an empty target, and creates a missing key file for it.
+  static Result<Repository> initialize_target(const ObjectStoreOptions& options,
+                                              const std::string& key_path);
+
+  Repository(std::shared_ptr<ObjectStore> store, const Secret& key)
+      : store_(std::move(store)), key_(key) {}
+
+  [[nodiscard]] ObjectStore& get_store() const { return *store_; }
+  [[nodiscard]] FrameCodec make_codec(std::string object_key) const {
+    return {key_, std::move(object_key)};
+  }
+  [[nodiscard]] std::uint64_t derive_family(std::uint64_t cluster_id,
+                                            std::uint64_t volume_id) const;
+
+  /// Without `family`, it lists the whole target.
+  [[nodiscard]] Result<BackupListing> list_records(std::optional<std::uint64_t> family) const;
+  [[nodiscard]] Result<bool> has_record(BackupId id, BackupRecordKind kind) const;
+
+  /// Fails with kNotFound unless the backup is complete.
+  [[nodiscard]] Result<StoredBackup> read_backup(BackupId id) const;
+  [[nodiscard]] Result<StoredBackup> read_manifest(BackupId id) const;
+
+  // For the kinds of records that consist of one frame.
+  [[nodiscard]] Result<void> write_record(BackupId id, BackupRecordKind kind,
+                                          const google::protobuf::MessageLite& message) const;
+  template <typename Message>
+  [[nodiscard]] Result<Message> read_record(BackupId id, BackupRecordKind kind) const {
+    const std::string key = get_record_key(id, kind);
+    return store_->get_object(key, {})
+        .and_then([&](const std::string& object) {
+          return make_codec(key).decode_frame(to_byte_span(object), 0);
+        })
+        .and_then([&](const Buffer& bytes) { return parse_message<Message>(bytes, key); });
+  }
+
+  /// Reads frames of one pack in one request. Fails with kCorrupted if the pack is missing.
+  [[nodiscard]] Result<std::vector<Buffer>> read_frames(
+      std::span<const proto::FrameLocation> frames) const;
+
+  template <typename Node>
+  [[nodiscard]] Result<Node> read_node(const proto::FrameLocation& frame) const {
+    return read_frames({&frame, 1}).and_then([&](const std::vector<Buffer>& plaintexts) {
+      return parse_message<Node>(plaintexts.front(), get_pack_key(frame));
+    });
+  }
+
+ private:
+  template <typename Message>
+  static Result<Message> parse_message(const Buffer& bytes, const std::string& object_key) {
+    Message message;
+    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      return make_error(ErrorCode::kCorrupted, "object {} has an invalid message", object_key);
+    }
+    return message;
+  }
+
+  std::shared_ptr<ObjectStore> store_;
+  Secret key_;
+};
+
+}  // namespace kobalt
