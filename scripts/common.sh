@@ -51,6 +51,13 @@ fetch_guest_kernel() {
   fi
 }
 
+# Installs the S3 server of the backup tests from conda-forge, because Debian 12 lacks it.
+install_minio() {
+  if [[ ! -x build/minio/bin/minio ]]; then
+    micromamba create --yes --quiet --prefix "$PWD/build/minio" --channel conda-forge minio-server
+  fi
+}
+
 # Prints $KOBALT_JOBS, or else the core count, limited to one job per GiB of available memory.
 get_job_count() {
   local core_count memory_gib

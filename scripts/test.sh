@@ -1,10 +1,12 @@
 #!/usr/bin/env bash
 # Installs the missing packages, builds, and runs the unit, simulation and cluster tests.
+# micromamba must be in PATH: it installs MinIO from conda-forge into build/.
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
 install_packages build test
 fetch_guest_kernel
+install_minio
 build_preset release
 scripts/build_previous_release.sh
 ctest --test-dir build/release --output-on-failure --parallel "$(get_job_count)"

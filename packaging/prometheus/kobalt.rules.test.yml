@@ -135,3 +135,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: s1, disk: b}
             exp_annotations: {summary: Disk b of s1 is not in use. Replace it.}
+
+  - interval: 1m
+    input_series:
+      - {series: 'kobalt_cluster_backup_overdue_volumes{instance="m1",policy="daily"}', values: "2x10"}
+      - {series: 'kobalt_cluster_backup_overdue_volumes{instance="m1",policy="hourly"}', values: "0x10"}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: KobaltBackupOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning, policy: daily}
+            exp_annotations: {summary: 2 volumes of policy daily lack a recent backup. Run kobalt backup status.}

@@ -16,7 +16,7 @@ groups:
         annotations:
           summary: "{{ $labels.kind }}: {{ $value }} findings about volumes. Run kobalt status."
       - alert: KobaltFaultFound
-        expr: max without (instance) (kobalt_cluster_findings{kind!~"request_waits|damaged_blocks|low_space|maintenance"})
+        expr: max without (instance) (kobalt_cluster_findings{kind!~"request_waits|damaged_blocks|low_space|maintenance|backup_overdue"})
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.kind }}: {{ $labels.subject }}. Run kobalt status."
@@ -74,6 +74,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the raw space is used. Add servers."
+
+      - alert: KobaltBackupOverdue
+        expr: max without (instance) (kobalt_cluster_backup_overdue_volumes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes of policy {{ $labels.policy }} lack a recent backup. Run kobalt backup status."
 
       - alert: KobaltDiskFull
         expr: kobalt_disk_full == 1

@@ -79,6 +79,12 @@ Result<void> Session::warn_after_commit(std::string_view subject,
   return {};
 }
 
+void Session::run_loop_for(Duration duration) const {
+  bool is_due = false;
+  get_loop().start_timer(duration, [&] { is_due = true; });
+  get_loop().run_until([&] { return is_due; });
+}
+
 Result<ClusterMap> Session::fetch_map() {
   MapHistory history;
   return call_monitor(kGetMonitorMap, {})

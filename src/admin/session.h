@@ -154,6 +154,8 @@ class Session {
   /// warning.
   Result<void> warn_after_commit(std::string_view subject, const Result<void>& later_steps) const;
 
+  void run_loop_for(Duration duration) const;
+
   Result<ClusterMap> fetch_map();
   Result<proto::VolumeInfo> fetch_volume(const std::string& name);
   Result<proto::VolumeInfo> fetch_volume(const VolumeReference& reference);

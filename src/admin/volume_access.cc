@@ -17,15 +17,23 @@ constexpr Duration kCancelledDetachTimeout = std::chrono::seconds(3);
 
 Error make_interruption_error() { return {ErrorCode::kFailedPrecondition, "interrupted"}; }
 
+ClientTuning add_site(ClientTuning tuning, const Session& session) {
+  tuning.site = session.get_config().site;
+  return tuning;
+}
+
 }  // namespace
 
-VolumeAccess::VolumeAccess(Session& session)
+VolumeAccess::VolumeAccess(Session& session) : VolumeAccess(session, "", {}) {}
+
+VolumeAccess::VolumeAccess(Session& session, const std::string& holder_name,
+                           const ClientTuning& tuning)
     : session_(session),
-      holder_name_(
-          fmt::format("kobalt command {} on {}", ::getpid(), session.get_config().gateway_name)),
-      client_(session.get_rpc_context(), {session.get_config().monitor_addresses,
-                                          holder_name_,
-                                          {.site = session.get_config().site}}),
+      holder_name_(holder_name.empty() ? fmt::format("kobalt command {} on {}", ::getpid(),
+                                                     session.get_config().gateway_name)
+                                       : holder_name),
+      client_(session.get_rpc_context(),
+              {session.get_config().monitor_addresses, holder_name_, add_site(tuning, session)}),
       progress_(session.get_front_end()),
       cancellation_(session.get_front_end().watch_cancellation(session.get_loop(),
                                                                [this] { handle_cancellation(); })),
@@ -205,10 +213,7 @@ Result<void> VolumeAccess::report_progress(std::string_view text) {
 
 void VolumeAccess::wait_one_interval() {
   client_.refresh_settings();
-  LinuxEventLoop& loop = session_.get_loop();
-  bool is_due = false;
-  loop.start_timer(kPollInterval, [&] { is_due = true; });
-  loop.run_until([&] { return is_due; });
+  session_.run_loop_for(kPollInterval);
 }
 
 }  // namespace kobalt

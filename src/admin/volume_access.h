@@ -25,6 +25,8 @@ class VolumeAccess {
   enum class Takeover : std::uint8_t { kWheneverDetached, kIfInitiallyDetached };
 
   explicit VolumeAccess(Session& session);
+  /// An empty `holder_name` selects that of the process.
+  VolumeAccess(Session& session, const std::string& holder_name, const ClientTuning& tuning);
 
   [[nodiscard]] Session& get_session() const { return session_; }
   [[nodiscard]] const std::string& get_holder_name() const { return holder_name_; }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "api/backup_operations.h"
 #include "api/cluster_operations.h"
 #include "api/preconditions.h"
 #include "api/retries.h"
@@ -13,6 +14,7 @@ const OperationTable& get_operations() {
   static const OperationTable kOperations = [] {
     OperationTable operations = list_cluster_operations();
     operations.merge(list_volume_operations());
+    operations.merge(list_backup_operations());
     return operations;
   }();
   return kOperations;

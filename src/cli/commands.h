@@ -6,6 +6,7 @@ namespace kobalt {
 
 // Each function adds one command or group to the program, and is defined in its own file.
 
+void add_backup_commands(const CommandGroup& root);
 void add_bench_command(const CommandGroup& root);
 void add_cluster_commands(const CommandGroup& root);
 void add_deployment_commands(const CommandGroup& cluster_group);
@@ -25,6 +26,8 @@ void add_token_commands(const CommandGroup& root);
 void add_top_command(const CommandGroup& root);
 void add_volume_commands(const CommandGroup& root);
 
+void add_backup_policy_commands(const CommandGroup& backup_group);
+void add_backup_target_commands(const CommandGroup& backup_group);
 void add_default_limit_command(const CommandGroup& cluster_group);
 void add_recover_command(const CommandGroup& cluster_group);
 void add_upgrade_command(const CommandGroup& cluster_group);

@@ -23,6 +23,7 @@ int main(int argc, char** argv) {
   kobalt::add_dev_commands(root);
   kobalt::add_volume_commands(root);
   kobalt::add_snapshot_commands(root);
+  kobalt::add_backup_commands(root);
   kobalt::add_status_commands(root);
   kobalt::add_top_command(root);
   kobalt::add_log_command(root);

@@ -52,6 +52,19 @@ void write_problem_metrics(MetricsWriter& writer, const proto::ClusterStatus& st
   }
 }
 
+void write_backup_metrics(MetricsWriter& writer, const proto::ClusterStatus& status) {
+  writer.begin_family("kobalt_cluster_backup_age_seconds", MetricType::kGauge,
+                      "The age of the latest backup of the policy's worst volume.");
+  for (const proto::BackupPolicyStatus& policy : status.backup_policies()) {
+    writer.add_sample({{"policy", policy.name()}}, policy.max_age_seconds());
+  }
+  writer.begin_family("kobalt_cluster_backup_overdue_volumes", MetricType::kGauge,
+                      "The policy's volumes that lack a recent backup.");
+  for (const proto::BackupPolicyStatus& policy : status.backup_policies()) {
+    writer.add_sample({{"policy", policy.name()}}, std::uint64_t{policy.overdue_volume_count()});
+  }
+}
+
 void write_server_metrics(MetricsWriter& writer, const proto::ClusterOverview& overview) {
   writer.begin_family("kobalt_cluster_server_up", MetricType::kGauge,
                       "1 while the server's heartbeats arrive.");
@@ -84,6 +97,7 @@ std::string format_cluster_metrics(const proto::ClusterOverview& overview) {
   MetricsWriter writer;
   write_status_metrics(writer, overview.status());
   write_problem_metrics(writer, overview.status());
+  write_backup_metrics(writer, overview.status());
   write_server_metrics(writer, overview);
   return writer.get_text();
 }

@@ -70,6 +70,9 @@ Arguments make_command_line(const DevLayout& layout, const ProcessSpec& process,
   if (process.role == Role::kEtcd) {
     return make_etcd_command_line(layout, process);
   }
+  if (process.role == Role::kBackup) {
+    return {program_directory / "kobalt", "backup", "worker", "--config", layout.get_config_path()};
+  }
   Arguments arguments{program_directory / fmt::format("kobalt-{}", get_role_name(process.role))};
   append_option(arguments, "--config", layout.get_config_path(process));
   append_option(arguments, "--http-address", layout.get_address(process.http_port));

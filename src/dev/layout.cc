@@ -33,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DevSettings, server_count, disk_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DevLayout, settings, ip_address, processes)
 
 std::string_view get_role_name(Role role) {
-  static constexpr std::array kRoleNames{"etcd", "monitor", "server", "gateway"};
+  static constexpr std::array kRoleNames{"etcd", "monitor", "server", "gateway", "backup"};
   return kRoleNames.at(static_cast<std::size_t>(role));
 }
 

@@ -13,7 +13,7 @@
 namespace kobalt {
 
 /// In start order. Each role needs the earlier ones to start, and to stop cleanly.
-enum class Role { kEtcd, kMonitor, kServer, kGateway };
+enum class Role { kEtcd, kMonitor, kServer, kGateway, kBackup };
 
 std::string_view get_role_name(Role role);
 
@@ -22,7 +22,7 @@ struct ProcessSpec {
   Role role = Role::kServer;
   /// Counts the processes of one role from 1. It is also a server's id.
   std::uint32_t number = 0;
-  /// 0 for a gateway.
+  /// 0 for a gateway and a backup worker.
   std::uint16_t port = 0;
   /// 0 except for an etcd member.
   std::uint16_t peer_port = 0;

@@ -137,7 +137,8 @@ Result<void> Supervisor::stop_processes() const {
   signal_processes(layout_.processes, SIGCONT);
   // A clean stop is recorded by a monitor, so it is impossible without one.
   const int daemon_signal = is_control_plane_running() ? SIGTERM : SIGKILL;
-  for (const Role role : {Role::kGateway, Role::kServer, Role::kMonitor, Role::kEtcd}) {
+  for (const Role role :
+       {Role::kBackup, Role::kGateway, Role::kServer, Role::kMonitor, Role::kEtcd}) {
     const std::vector<ProcessSpec> processes = layout_.select_processes(role);
     // On SIGTERM, etcd spends seconds on transferring the leadership to members that are stopping
     // too. Everything that it has acknowledged is durable.

@@ -1,6 +1,7 @@
 #include "monitor/catalog_routes.h"
 
 #include "monitor/audit/audit_query.h"
+#include "monitor/backup/backup_status.h"
 #include "monitor/catalog/snapshot_groups.h"
 #include "monitor/catalog/trash.h"
 #include "protocol/messages/audit_log_methods.h"
@@ -45,6 +46,18 @@ void add_audit_routes(RequestRouter& router) {
       kReadAuditLog, Scope::kQuery, [](Leader& leader, ChangeDraft& draft, const auto& request) {
         return read_audit_log(draft, request, leader.get_options().read_unix_milliseconds());
       });
+}
+
+void add_backup_routes(RequestRouter& router) {
+  router.route_update(kChangeBackups, Scope::kRecords,
+                      [](Leader& leader, ChangeDraft& draft, const auto& request) {
+                        return leader.get_backups().apply_command(draft, request);
+                      });
+  router.route_update(kQueryBackups, Scope::kQuery,
+                      [](Leader& leader, ChangeDraft& draft, const auto& request) {
+                        return query_backups(draft, leader.get_backups(), request,
+                                             leader.get_options().read_unix_milliseconds());
+                      });
 }
 
 }  // namespace kobalt

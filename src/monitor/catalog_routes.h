@@ -9,5 +9,6 @@ namespace kobalt {
 void add_trash_routes(RequestRouter& router);
 void add_snapshot_group_routes(RequestRouter& router);
 void add_audit_routes(RequestRouter& router);
+void add_backup_routes(RequestRouter& router);
 
 }  // namespace kobalt

@@ -7,6 +7,7 @@
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
+#include "monitor/backup/backup_status.h"
 #include "monitor/catalog/trash.h"
 #include "monitor/servers/abandoned_copies.h"
 #include "monitor/servers/reconfiguration.h"
@@ -315,6 +316,7 @@ proto::ClusterStatus Leader::get_status(std::uint64_t check_round) {
   expiry_checks_.add_to_status(status);
   lost_changes_.add_to_status(status);
   row_confirmation_.add_to_status(status);
+  add_backup_status(state_, backups_, options_.read_unix_milliseconds(), status);
   return status;
 }
 

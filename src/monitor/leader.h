@@ -6,6 +6,7 @@
 
 #include "io/timer.h"
 #include "monitor/audit/event_recorder.h"
+#include "monitor/backup/backup_scheduler.h"
 #include "monitor/catalog/lease_table.h"
 #include "monitor/catalog/salvage_fence.h"
 #include "monitor/catalog/volume_watches.h"
@@ -63,6 +64,7 @@ class Leader {
   MapSender& get_map_sender() { return map_sender_; }
   SpaceMeter& get_space_meter() { return space_meter_; }
   EventRecorder& get_events() { return events_; }
+  BackupScheduler& get_backups() { return backups_; }
   SnapshotGroupCoordinator& get_snapshot_groups() { return snapshot_groups_; }
 
   /// See catalog/trash.h.
@@ -130,6 +132,7 @@ class Leader {
   SpaceMeter space_meter_;
   LostChangeFinder lost_changes_{loop_, state_, space_meter_};
   EventRecorder events_;
+  BackupScheduler backups_{loop_, options_, state_, leases_};
   SnapshotGroupCoordinator snapshot_groups_;
   Duration trash_time_;
   /// Sorted.

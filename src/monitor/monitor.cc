@@ -37,6 +37,7 @@ Monitor::Monitor(const RpcContext& context, KeyValueStore& store, MonitorOptions
   add_trash_routes(router_);
   add_snapshot_group_routes(router_);
   add_audit_routes(router_);
+  add_backup_routes(router_);
   add_upgrade_routes(router_);
   add_dashboard_routes(router_);
   rpc_server_.register_method(kEchoMonitor, [this](const proto::Echo& echo, Responder responder) {

@@ -7,6 +7,7 @@
 
 #include "protocol/messages/access_methods.h"
 #include "protocol/messages/audit_log_methods.h"
+#include "protocol/messages/backup_methods.h"
 #include "protocol/messages/block_messages.h"
 #include "protocol/messages/chunk_listing_methods.h"
 #include "protocol/messages/commit_methods.h"
@@ -156,6 +157,8 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kPurgeVolume.id, kAdmins},
     {kListTrash.id, kAdmins},
     {kReadAuditLog.id, kAdmins},
+    {kChangeBackups.id, kAdmins},
+    {kQueryBackups.id, kAdmins},
     {kCreateSnapshotGroup.id, kAdmins},
     {kAwaitSnapshotGroup.id, kGateways},
     {kCreateSnapshot.id, kAdmins},

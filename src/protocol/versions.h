@@ -36,6 +36,7 @@ enum class Feature : std::uint8_t {
   kAwaitedMembers,
   kAttachmentRecords,
   kKernelDevices,
+  kBackups,
   kAtomicImport,
   kConditionalCommands,
   kMaintenanceReservations,
@@ -51,6 +52,7 @@ constexpr ClusterVersion get_required_version(Feature feature) {
     case Feature::kAwaitedMembers:
     case Feature::kAttachmentRecords:
     case Feature::kKernelDevices:
+    case Feature::kBackups:
     case Feature::kAtomicImport:
     case Feature::kConditionalCommands:
     case Feature::kMaintenanceReservations:

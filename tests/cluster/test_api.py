@@ -11,6 +11,7 @@ from pathlib import Path
 import jsonschema
 import pytest
 from api_client import DESCRIPTION, DESCRIPTION_TEXT, ApiClient
+from backup_support import TARGET, BackupTarget
 from dev_cluster import MIB, TIMEOUT_SECONDS, wait_until
 from verified_load import NEW_BLOCK, connect_nbd, read_range, write_range
 
@@ -79,7 +80,35 @@ def exercise_cluster(cluster, api):
     assert "token panel" in entries[0]["actor"]
 
 
-def test_every_operation_matches_the_description_and_the_command_line(start_cluster):
+def exercise_backups(cluster, api, directory):
+    target = BackupTarget(cluster, directory)
+    cluster.create_volume("saved", MIB)
+    path = f"/v1/backup-targets/{TARGET}/backups"
+
+    def wait_for_job(job):
+        job_path = f"/v1/backup-jobs/{job['job_id']}"
+        wait_until(lambda: api.run_request("GET", job_path)["state"] == "succeeded", job_path)
+        return api.run_request("POST", f"{job_path}/cancel")
+
+    request = ("POST", path, {"volumes": ["saved"]}, {"Idempotency-Key": "backup"})
+    job = wait_for_job(api.send_request(*request).json)
+    assert api.send_request(*request).json == job
+    assert api.run_request("GET", f"{path}?volume=saved") == target.list_backups()
+    wait_for_job(api.run_request("POST", f"{path}/{job['id']}/verify"))
+    wait_for_job(api.run_request("POST", f"{path}/{job['id']}/restore", new_name="restored"))
+    assert api.run_request("GET", "/v1/volumes/restored")["size_bytes"] == MIB
+    assert api.run_request("GET", "/v1/backup-status")["volumes"][0]["id"] == job["id"]
+    wait_for_job(api.run_request("DELETE", f"{path}/{job['id']}"))
+    assert target.list_backups() == []
+
+    policy = {"name": "daily", "target": TARGET, "prefix": "vm-", "every_seconds": 86400, "keep": 7}
+    api.run_request("POST", "/v1/backup-policies", **policy)
+    assert api.run_request("GET", "/v1/backup-policies") == [policy]
+    api.run_request("DELETE", "/v1/backup-policies/daily")
+    assert api.list_names("/v1/backup-targets") == [TARGET]
+
+
+def test_every_operation_matches_the_description_and_the_command_line(start_cluster, tmp_path):
     cluster = start_cluster(servers=4, tls=True, restricted_gateways=True, partitions=256)
     api = ApiClient(cluster)
     description = api.run_request("GET", "/v1/openapi.json")
@@ -87,6 +116,7 @@ def test_every_operation_matches_the_description_and_the_command_line(start_clus
     jsonschema.validate(description, json.loads(OPENAPI_SCHEMA_PATH.read_text()))
     exercise_volumes(cluster, api)
     exercise_cluster(cluster, api)
+    exercise_backups(cluster, api, tmp_path)
     assert api.successful_operation_ids == {
         operation["operationId"]
         for operations in DESCRIPTION["paths"].values()

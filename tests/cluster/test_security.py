@@ -34,6 +34,8 @@ METHOD_DELETE_VOLUME = 123
 METHOD_SET_MEMBERSHIP = 142
 METHOD_FOUND_CLUSTER = 168
 METHOD_ACCEPT_VOLUMES = 169
+METHOD_CHANGE_BACKUPS = 188
+METHOD_QUERY_BACKUPS = 189
 UNASSIGNED_METHOD = 99
 
 
@@ -91,6 +93,8 @@ def test_each_role_calls_only_its_own_methods(start_cluster):
         (monitor_address, METHOD_REGISTER_SERVER, {"server"}),
         (monitor_address, METHOD_HEARTBEAT, {"server"}),
         (monitor_address, METHOD_DELETE_VOLUME, {"admin"}),
+        (monitor_address, METHOD_CHANGE_BACKUPS, {"admin"}),
+        (monitor_address, METHOD_QUERY_BACKUPS, {"admin"}),
         (monitor_address, METHOD_SET_MEMBERSHIP, {"admin"}),
         (monitor_address, METHOD_FOUND_CLUSTER, {"admin"}),
         (monitor_address, METHOD_ACCEPT_VOLUMES, {"admin"}),

@@ -35,6 +35,8 @@ struct ClientTuning {
   bool allows_unaligned_io = false;
   /// Reads prefer the servers with this site label. May be empty.
   std::string site;
+  /// For backups, which a customer's rate limits must not slow.
+  bool ignores_limits = false;
 };
 
 }  // namespace kobalt

@@ -56,7 +56,7 @@ void AttachedVolume::apply_settings(const proto::VolumeInfo& volume) {
 }
 
 void AttachedVolume::apply_limits(const proto::VolumeLimits& limits) {
-  if (is_detaching_) {
+  if (is_detaching_ || context_.servers.get_tuning().ignores_limits) {
     return;
   }
   admission_.set_limits(limits);

@@ -1,6 +1,7 @@
 #include "monitor/catalog/imports.h"
 
 #include "monitor/catalog/snapshots.h"
+#include "protocol/messages/backup_methods.h"
 
 namespace kobalt {
 namespace {
@@ -99,7 +100,13 @@ Result<void> check_import_hidden(const proto::VolumeRecord& volume,
       return validity;
     }
   }
-  const bool is_importer = request.holder() == volume.importer() && volume.generation() == 0;
+  const std::string& holder = request.holder();
+  // Each attempt of a restore writes the same data, and none may follow the end of the job.
+  if (holder.starts_with(kRestoreHolderPrefix)) {
+    return holder == volume.importer() ? Result<void>()
+                                       : make_error(ErrorCode::kFenced, "{} has ended", holder);
+  }
+  const bool is_importer = holder == volume.importer() && volume.generation() == 0;
   // Any attachment of an existing volume aborts its import.
   return volume.importer().empty() || is_importer ? Result<void>() : check_no_import(volume);
 }

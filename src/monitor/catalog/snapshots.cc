@@ -79,6 +79,16 @@ Result<proto::VolumeInfo> update_snapshots(ChangeDraft& draft,
   });
 }
 
+LayerSet compute_symmetric_difference(const LayerSet& left, LayerSet right) {
+  LayerSet difference = left;
+  difference.remove_layers(right);
+  right.remove_layers(left);
+  for (const LayerRange range : right.get_ranges()) {
+    difference.add_range(range);
+  }
+  return difference;
+}
+
 /// Leaves in `info` only the layers that were written after the request's `since_snapshot`.
 Result<void> remove_base_layers(proto::VolumeRecord& volume,
                                 const proto::AttachVolumeRequest& request,
@@ -90,6 +100,11 @@ Result<void> remove_base_layers(proto::VolumeRecord& volume,
   }
   LayerSet layers = decode_layer_set(info.layers());
   const LayerId base_layer = get_top_layer((*base)->layers());
+  if (request.allows_divergence() && !layers.contains(base_layer)) {
+    *info.mutable_layers() =
+        encode_layer_set(compute_symmetric_difference(layers, decode_layer_set((*base)->layers())));
+    return {};
+  }
   if (base_layer == layers.get_top() || !layers.contains(base_layer)) {
     return make_error(ErrorCode::kInvalidArgument, "snapshot '{}' does not descend from '{}'",
                       request.name(), request.since_snapshot());
@@ -311,7 +326,7 @@ Result<proto::AttachVolumeReply> attach_snapshot(const ChangeDraft& draft,
   *info.mutable_layers() = (*snapshot)->layers();
   *info.mutable_limits() = volume.limits();
   if (request.since_snapshot().empty()) {
-    if ((*snapshot)->uses_origins()) {
+    if ((*snapshot)->uses_origins() && !request.omits_origins()) {
       *info.mutable_origins() = volume.origins();
     }
     return reply;

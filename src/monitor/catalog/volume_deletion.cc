@@ -1,6 +1,9 @@
 #include "monitor/catalog/volume_deletion.h"
 
+#include <algorithm>
+
 #include "monitor/catalog/snapshots.h"
+#include "protocol/messages/backup_methods.h"
 
 namespace kobalt {
 
@@ -36,7 +39,10 @@ Result<proto::Empty> delete_volume(ChangeDraft& draft, LeaseTable& leases,
   if (!validity) {
     return forward_error(validity);
   }
-  if (!volume->snapshots().empty()) {
+  if (std::ranges::any_of(volume->snapshots(), [](const proto::SnapshotRecord& snapshot) {
+        return !snapshot.info().name().starts_with(kBackupSnapshotPrefix) ||
+               snapshot.info().clone_count() > 0;
+      })) {
     return make_error(ErrorCode::kInUse,
                       "volume '{0}' has snapshots; see `kobalt snapshot list {0}` and delete them "
                       "first, or use `kobalt volume trash {0}`",

@@ -147,6 +147,33 @@ void ChangeDraft::remove_entry(ServerId server_id) {
   }
 }
 
+const proto::BackupRecord* ChangeDraft::find_backup_record(const std::string& key) const {
+  const proto::BackupRecord* record =
+      find_latest(backup_records_, state_.get_backup_records(), key);
+  return record == nullptr || record->value_case() == proto::BackupRecord::VALUE_NOT_SET ? nullptr
+                                                                                         : record;
+}
+
+std::vector<const proto::BackupRecord*> ChangeDraft::list_backup_records() const {
+  std::vector<const proto::BackupRecord*> records;
+  for (const auto& [key, record] : state_.get_backup_records()) {
+    if (!backup_records_.contains(key)) {
+      records.push_back(&record);
+    }
+  }
+  for (const auto& [key, record] : backup_records_) {
+    if (record.value_case() != proto::BackupRecord::VALUE_NOT_SET) {
+      records.insert(std::ranges::lower_bound(records, key, {}, &proto::BackupRecord::key),
+                     &record);
+    }
+  }
+  return records;
+}
+
+void ChangeDraft::put_backup_record(const proto::BackupRecord& record) {
+  backup_records_[record.key()] = *change_.add_backup_records() = record;
+}
+
 const proto::TokenRecord* ChangeDraft::find_token(const std::string& name) const {
   const proto::TokenRecord* token = find_latest(tokens_, state_.get_tokens(), name);
   return token == nullptr || token->digest().empty() ? nullptr : token;

@@ -96,6 +96,11 @@ class ChangeDraft {
   void set_default_limits(const proto::VolumeLimits& limits) {
     *change_.mutable_default_limits() = limits;
   }
+  [[nodiscard]] const proto::BackupRecord* find_backup_record(const std::string& key) const;
+  /// In the order of their keys.
+  [[nodiscard]] std::vector<const proto::BackupRecord*> list_backup_records() const;
+  /// A record without a value erases its key.
+  void put_backup_record(const proto::BackupRecord& record);
   [[nodiscard]] const proto::TokenRecord* find_token(const std::string& name) const;
   /// An empty `digest` revokes the token.
   void put_token(const proto::TokenRecord& token);
@@ -135,6 +140,7 @@ class ChangeDraft {
   absl::btree_map<VolumeId, proto::VolumeRecord> volumes_;
   absl::flat_hash_map<std::string, VolumeId> volume_ids_;
   absl::flat_hash_set<std::uint64_t> command_tokens_;
+  absl::btree_map<std::string, proto::BackupRecord> backup_records_;
   absl::flat_hash_map<std::string, proto::TokenRecord> tokens_;
   absl::flat_hash_map<std::uint64_t, proto::GatewayRevocation> revocations_;
   absl::btree_map<ServerId, proto::ServerRecord> records_;

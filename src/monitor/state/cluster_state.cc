@@ -119,6 +119,12 @@ Result<void> ClusterState::apply_change(proto::StateChange change) {
   }
   archived_audit_id_ = std::max(archived_audit_id_, change.archived_audit_id());
   trash_time_ = std::max(trash_time_, Duration(change.trash_time_nanoseconds()));
+  for (const proto::BackupRecord& record : change.backup_records()) {
+    backup_records_[record.key()] = record;
+    if (record.value_case() == proto::BackupRecord::VALUE_NOT_SET) {
+      backup_records_.erase(record.key());
+    }
+  }
   for (const proto::TokenRecord& token : change.tokens()) {
     tokens_[token.name()] = token;
     if (token.digest().empty()) {
@@ -368,6 +374,9 @@ proto::StateChange ClusterState::build_checkpoint_base() const {
   snapshot.set_map(encode_map(get_map()));
   for (proto::GenerationEntry& tombstone : generations_.list_tombstones()) {
     *snapshot.add_tombstones() = std::move(tombstone);
+  }
+  for (const auto& [key, record] : backup_records_) {
+    *snapshot.add_backup_records() = record;
   }
   for (const auto& [name, token] : tokens_) {
     *snapshot.add_tokens() = token;

@@ -130,6 +130,7 @@ class ClusterState {
   [[nodiscard]] const CommandJournal& get_commands() const { return commands_; }
   /// By name.
   [[nodiscard]] const auto& get_tokens() const { return tokens_; }
+  [[nodiscard]] const auto& get_backup_records() const { return backup_records_; }
   /// By GatewayId.
   [[nodiscard]] const auto& get_revocations() const { return revocations_; }
   /// Returns the last generation revision that the servers need in order to authorize requests.
@@ -198,6 +199,7 @@ class ClusterState {
   CatalogTotals catalog_totals_;
   CommandJournal commands_;
   absl::btree_map<std::string, proto::TokenRecord> tokens_;
+  absl::btree_map<std::string, proto::BackupRecord> backup_records_;
   absl::btree_map<std::uint64_t, proto::GatewayRevocation> revocations_;
   std::uint64_t grant_revision_ = 0;
   proto::CommitHistory commits_;

@@ -1,0 +1,109 @@
+#include "admin/backup/backup_worker.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <thread>
+
+#include "admin/backup/job_runner.h"
+#include "io/daemon.h"
+#include "protocol/messages/machine_methods.h"
+#include "security/machine_agent.h"
+
+namespace kobalt {
+namespace {
+
+constexpr Duration kClaimInterval = std::chrono::milliseconds(250);
+constexpr Duration kErrorDelay = std::chrono::seconds(1);
+
+class LoggingFrontEnd final : public FrontEnd {
+ public:
+  void show_progress(std::string_view /*text*/) override {}
+  void clear_progress() override {}
+  void show_warning(std::string_view text) override { spdlog::warn("{}", text); }
+  Result<Subscription> watch_cancellation(LinuxEventLoop& /*loop*/, Task /*handler*/) override {
+    return Subscription();
+  }
+};
+
+class BackupWorker {
+ public:
+  BackupWorker(Session& session, std::string config_path, std::uint32_t max_job_count)
+      : session_(session), config_path_(std::move(config_path)), free_count_(max_job_count) {}
+
+  [[noreturn]] void run_jobs() {
+    Timer timer(session_.get_loop());
+    while (true) {
+      is_claim_due_ = false;
+      const Result<proto::BackupReply> claim = claim_backup_jobs(session_, free_count_);
+      if (claim) {
+        for (const proto::BackupJob& job : claim->jobs()) {
+          start_job(job, find_backup_target(*claim, job.target_name()));
+        }
+      } else {
+        spdlog::warn("cannot claim jobs: {}", claim.error().message);
+      }
+      timer.start(claim ? kClaimInterval : kErrorDelay, [this] { is_claim_due_ = true; });
+      session_.get_loop().run_until([this] { return is_claim_due_; });
+    }
+  }
+
+ private:
+  void start_job(const proto::BackupJob& job, const Result<proto::BackupTarget>& target) {
+    --free_count_;
+    // The worker is never destroyed.
+    std::thread([this, job, target] {
+      log_outcome(job, target.and_then([&](const auto& found) { return run_job(job, found); }));
+      session_.get_loop().post_task([this] {
+        ++free_count_;
+        is_claim_due_ = true;
+      });
+    }).detach();
+  }
+
+  Result<proto::BackupJob> run_job(const proto::BackupJob& job, const proto::BackupTarget& target) {
+    return Session::open_session(session_.get_front_end(), config_path_, {PeerRole::kAdmin})
+        .and_then([&](const std::unique_ptr<Session>& session) {
+          session->set_user_name("backup job " + format_job_id(job.job_id()));
+          return run_backup_job(*session, job, target, /*may_retry=*/true);
+        });
+  }
+
+  static void log_outcome(const proto::BackupJob& job, const Result<proto::BackupJob>& result) {
+    const std::string subject =
+        fmt::format("job {} of {}", format_job_id(job.job_id()),
+                    job.volumes().empty() ? job.backup_id() : job.volumes(0).name());
+    if (const std::optional<Error> error = result ? get_job_error(*result) : result.error()) {
+      spdlog::warn("{} has failed in attempt {}: {}", subject, job.attempt(), error->message);
+    } else {
+      spdlog::info("{} {}", subject, is_finished(*result) ? "has succeeded" : "has another worker");
+    }
+  }
+
+  Session& session_;
+  std::string config_path_;
+  std::uint32_t free_count_;
+  bool is_claim_due_ = false;
+};
+
+}  // namespace
+
+Result<void> run_backup_worker(const std::string& config_path, std::uint32_t max_job_count) {
+  LoggingFrontEnd front_end;
+  const Result<std::unique_ptr<Session>> session =
+      initialize_daemon("kobalt-backup", "info").and_then([&] {
+        return Session::open_session(front_end, config_path, {PeerRole::kAdmin});
+      });
+  const auto signals = session.and_then([](const std::unique_ptr<Session>& opened) {
+    return watch_shutdown_signals(opened->get_loop(), [] { std::_Exit(0); });
+  });
+  if (!signals) {
+    return forward_error(signals);
+  }
+  const MachineAgent agent((*session)->get_runtime(),
+                           fmt::format("{}{}", kCommandNamePrefix, ::getpid()));
+  BackupWorker(**session, config_path, max_job_count).run_jobs();
+}
+
+}  // namespace kobalt

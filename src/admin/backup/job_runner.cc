@@ -1,0 +1,236 @@
+#include "admin/backup/job_runner.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "admin/backup/backup_creation.h"
+#include "admin/backup/volume_streams.h"
+#include "backup/backup_bridge.h"
+#include "backup/backup_lifecycle.h"
+#include "base/utf8.h"
+
+namespace kobalt {
+namespace {
+
+constexpr std::size_t kMaxShownProblemCount = 10;
+constexpr std::size_t kMaxErrorBytes = 2000;
+/// A worker repeats a job after this many transient failures at most.
+constexpr std::uint32_t kMaxRetryCount = 10;
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+/// A backup that is pending for this long belongs to a cluster that no longer runs its job.
+constexpr std::chrono::milliseconds kAbandonmentAge = std::chrono::days(7);
+
+/// Templates are not backups to users.
+Result<StoredBackup> read_listed_backup(const Repository& repository, const std::string& id) {
+  return BackupId::parse_text(id)
+      .and_then([&](BackupId parsed) { return repository.read_backup(parsed); })
+      .and_then([&](StoredBackup backup) -> Result<StoredBackup> {
+        if (backup.manifest.is_template()) {
+          return make_error(ErrorCode::kNotFound, "{} is a template, which backups of clones use",
+                            id);
+        }
+        return backup;
+      });
+}
+
+Result<void> fill_volume(BackupAttempt& attempt, VolumeAccess& access,
+                         const VolumeReference& reference, Volume& volume) {
+  const Result<Repository> repository = attempt.open_repository();
+  const Result<StoredBackup> backup = repository.and_then([&](const Repository& opened) {
+    return attempt.run_blocking(
+        [&] { return read_listed_backup(opened, attempt.get_job().backup_id()); });
+  });
+  if (!backup) {
+    return forward_error(backup);
+  }
+  return access.grow_volume(reference, volume, backup->manifest.size_bytes()).and_then([&] {
+    return attempt.run_blocking(
+        [&] { return download_content(*repository, *backup, make_volume_sink(attempt, volume)); });
+  });
+}
+
+Result<void> run_restore(BackupAttempt& attempt) {
+  const proto::BackupJob& job = attempt.get_job();
+  const VolumeReference reference{job.volumes(0).name(), job.volumes(0).volume_id()};
+  auto request = attempt.get_session().make_request<proto::AttachVolumeRequest>(reference);
+  // It fences the earlier attempts.
+  request.set_mode(proto::ATTACH_FORCE);
+  return attempt.use_access(get_restore_holder(job.job_id()), [&](VolumeAccess& access) {
+    return access.use_attachment(request, [&](Volume& volume, const proto::VolumeInfo& /*info*/) {
+      return fill_volume(attempt, access, reference, volume);
+    });
+  });
+}
+
+Result<void> verify_backup(BackupAttempt& attempt, const Repository& repository) {
+  const std::string& id = attempt.get_job().backup_id();
+  const auto count_data = [&](std::span<const RestoredRange> ranges) {
+    for (const RestoredRange& range : ranges) {
+      attempt.add_progress(range.data.size());
+    }
+    return Result<void>();
+  };
+  Result<std::vector<std::string>> problems =
+      read_listed_backup(repository, id).and_then([&](const StoredBackup& backup) {
+        return verify_content(repository, backup, count_data)
+            .and_then([&](std::vector<std::string> found) -> Result<std::vector<std::string>> {
+              const Result<void> records = verify_records(repository, backup);
+              if (get_error_code(records) == ErrorCode::kCorrupted) {
+                found.push_back(records.error().message);
+                return found;
+              }
+              return records.map([&] { return found; });
+            });
+      });
+  if (!problems || problems->empty()) {
+    return problems.map(kIgnoreReply);
+  }
+  const std::size_t problem_count = problems->size();
+  problems->resize(std::min(problem_count, kMaxShownProblemCount));
+  // A concurrent deletion is no damage.
+  return read_listed_backup(repository, id).and_then([&](const auto& /*backup*/) -> Result<void> {
+    return make_error(ErrorCode::kCorrupted,
+                      "backup {} has {} problem(s): {}. Later backups may share these objects; "
+                      "`kobalt backup create --full` does not",
+                      id, problem_count, fmt::join(*problems, "; "));
+  });
+}
+
+Result<void> unlink_listed_backup(const Repository& repository, const proto::BackupJob& job,
+                                  BackupId id) {
+  const Result<StoredBackup> backup = read_listed_backup(repository, job.backup_id());
+  if (backup) {
+    // Without it, the next backup is merely larger.
+    std::ignore = write_bridge(repository, *backup);
+  }
+  if (backup || backup.error().code == ErrorCode::kCorrupted) {
+    return unlink_backup(repository, id);
+  }
+  // An earlier attempt may have unlinked it.
+  return backup.error().code == ErrorCode::kNotFound && job.attempt() > 1 ? Result<void>()
+                                                                          : forward_error(backup);
+}
+
+Result<void> free_space(const Repository& repository, std::uint64_t family) {
+  const std::chrono::milliseconds now = std::chrono::duration_cast<std::chrono::milliseconds>(
+      std::chrono::system_clock::now().time_since_epoch());
+  const std::uint64_t max_start_time = (now - kAbandonmentAge).count();
+  return repository.list_records(family)
+      .and_then([&](const BackupListing& listing) {
+        return abort_pending_backups(repository, listing, max_start_time);
+      })
+      .and_then([&] { return collect_garbage(repository, family).map(kIgnoreReply); });
+}
+
+Result<void> run_deletion(BackupAttempt& attempt, const Repository& repository) {
+  const Result<BackupId> id = BackupId::parse_text(attempt.get_job().backup_id());
+  return id
+      .and_then([&](BackupId parsed) {
+        return attempt.run_blocking(
+            [&] { return unlink_listed_backup(repository, attempt.get_job(), parsed); });
+      })
+      .and_then([&] {
+        return attempt.get_session().warn_after_commit("The deletion", attempt.run_blocking([&] {
+          return free_space(repository, id->family);
+        }));
+      });
+}
+
+Result<void> run_attempt(BackupAttempt& attempt, proto::BackupJobOutcome& outcome) {
+  const proto::BackupJobKind kind = attempt.get_job().kind();
+  if (kind == proto::BACKUP_JOB_CREATE) {
+    return run_backup_creation(attempt, outcome);
+  }
+  if (kind == proto::BACKUP_JOB_RESTORE) {
+    return run_restore(attempt);
+  }
+  if (kind != proto::BACKUP_JOB_VERIFY && kind != proto::BACKUP_JOB_DELETE) {
+    return make_error(ErrorCode::kUnsupported, "the job's kind needs a later release");
+  }
+  return attempt.use_access("", [&](VolumeAccess& /*access*/) {
+    return attempt.open_repository().and_then([&](const Repository& repository) {
+      return kind == proto::BACKUP_JOB_DELETE
+                 ? run_deletion(attempt, repository)
+                 : attempt.run_blocking([&] { return verify_backup(attempt, repository); });
+    });
+  });
+}
+
+bool is_retryable(const Error& error) {
+  return is_transient_error(error) || error.code == ErrorCode::kConflict ||
+         error.code == ErrorCode::kFenced;
+}
+
+Result<proto::BackupJob> advance_job(Session& session, std::uint64_t job_id) {
+  const Result<proto::BackupReply> claim = claim_backup_jobs(session, 1, job_id);
+  if (!claim || claim->jobs().empty()) {
+    return claim.and_then([&](const auto& /*reply*/) { return fetch_backup_job(session, job_id); });
+  }
+  const proto::BackupJob& job = claim->jobs(0);
+  return find_backup_target(*claim, job.target_name()).and_then([&](const auto& target) {
+    return run_backup_job(session, job, target, /*may_retry=*/false);
+  });
+}
+
+}  // namespace
+
+Result<proto::BackupJob> run_backup_job(Session& session, const proto::BackupJob& job,
+                                        const proto::BackupTarget& target, bool may_retry) {
+  BackupAttempt attempt(session, job, target);
+  proto::BackupJobOutcome outcome;
+  const Result<void> result = run_attempt(attempt, outcome);
+  outcome.set_data_bytes(attempt.get_data_bytes());
+  proto::BackupCommand command = attempt.make_report();
+  if (!result) {
+    outcome.set_error_code(static_cast<std::uint32_t>(result.error().code));
+    outcome.set_error_message(
+        replace_invalid_utf8(result.error().message.substr(0, kMaxErrorBytes)));
+    const bool should_retry = may_retry && is_retryable(result.error()) &&
+                              job.attempt() <= kMaxRetryCount && job.policy_name().empty();
+    command.mutable_report_job()->set_should_retry(should_retry);
+    if (!should_retry && job.kind() == proto::BACKUP_JOB_CREATE) {
+      clean_up_backup_creation(attempt, outcome);
+    }
+  }
+  *command.mutable_report_job()->mutable_outcome() = outcome;
+  const Result<proto::BackupReply> reply = send_backup_command(session, command);
+  // Another attempt has begun, or the first reply to this report was lost.
+  if (get_error_code(reply) == ErrorCode::kFenced) {
+    return fetch_backup_job(session, job.job_id());
+  }
+  return reply.map([](const proto::BackupReply& reported) { return reported.jobs(0); });
+}
+
+Result<proto::BackupJob> wait_for_backup_job(Session& session, std::uint64_t job_id) {
+  ProgressScope progress(session.get_front_end());
+  Result<proto::BackupJob> job = advance_job(session, job_id);
+  while (job && !is_finished(*job)) {
+    progress.set_text(fmt::format("Job {} {}", format_job_id(job_id),
+                                  job->state() == proto::BACKUP_JOB_RUNNING
+                                      ? "is running on " + job->worker_name()
+                                      : "waits for another job of the same volume"));
+    session.run_loop_for(kPollInterval);
+    job = advance_job(session, job_id);
+  }
+  if (!job) {
+    return make_error(job.error().code, "{}; job {} may continue on a worker", job.error().message,
+                      format_job_id(job_id));
+  }
+  if (const std::optional<Error> error = get_job_error(*job)) {
+    return tl::unexpected(*error);
+  }
+  return job;
+}
+
+Result<proto::BackupReply> claim_backup_jobs(Session& session, std::uint32_t max_count,
+                                             std::uint64_t job_id) {
+  proto::BackupCommand command;
+  proto::BackupClaim& claim = *command.mutable_claim_jobs();
+  claim.set_worker_name(
+      fmt::format("{} {} on {}", job_id == 0 ? "worker" : "command", ::getpid(), get_host_name()));
+  claim.set_max_count(max_count);
+  claim.set_job_id(job_id);
+  return send_backup_command(session, command);
+}
+
+}  // namespace kobalt

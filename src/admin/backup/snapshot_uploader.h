@@ -1,0 +1,55 @@
+#pragma once
+
+#include "admin/backup/job_attempt.h"
+#include "backup/backup_content.h"
+
+namespace kobalt {
+
+/// Stores snapshots in a repository, each relative to the best base: an earlier backup whose
+/// snapshot still exists, or else the template of a clone's origin, which it stores if necessary.
+class SnapshotUploader {
+ public:
+  SnapshotUploader(BackupAttempt& attempt, VolumeAccess& access, const Repository& repository)
+      : attempt_(attempt), access_(access), repository_(repository) {}
+
+  /// Returns the backup that an earlier attempt of the job has stored, if there is one.
+  Result<StoredBackup> store_backup(const VolumeReference& volume,
+                                    const std::string& snapshot_name);
+
+  /// The size of the templates that were stored so far.
+  [[nodiscard]] std::uint64_t get_template_bytes() const { return template_bytes_; }
+
+ private:
+  struct UploadPlan {
+    VolumeReference volume;
+    proto::SnapshotInfo snapshot;
+    bool is_template = false;
+    std::uint64_t family = 0;
+    /// If set, nothing remains to do.
+    std::optional<StoredBackup> result;
+    std::optional<StoredBackup> base;
+    /// Unset if the base is the origin's template.
+    std::optional<proto::SnapshotInfo> base_snapshot;
+    /// Has ranges if `base_snapshot` is not the base's own.
+    proto::BackupBridge bridge;
+    BackupListing listing;
+  };
+
+  /// A nonzero `volume.snapshot_id` selects a template's snapshot, and `snapshot_name` any other.
+  Result<UploadPlan> plan_upload(const VolumeReference& volume, const std::string& snapshot_name);
+  Result<void> select_base(UploadPlan& plan, const proto::SnapshotList& snapshots) const;
+  Result<void> consider_base(UploadPlan& plan, const proto::SnapshotList& snapshots, BackupId id,
+                             const BackupRecords& records) const;
+  Result<StoredBackup> execute_plan(UploadPlan plan);
+  /// Returns nothing if the origin's volume is in the trash.
+  Result<std::optional<StoredBackup>> obtain_template(const proto::Origin& origin);
+  Result<void> upload_changes(UploadPlan& plan, Volume& content, const proto::VolumeInfo& info);
+  Result<void> upload_source(UploadPlan& plan, BackupSource& source);
+
+  BackupAttempt& attempt_;
+  VolumeAccess& access_;
+  const Repository& repository_;
+  std::uint64_t template_bytes_ = 0;
+};
+
+}  // namespace kobalt

@@ -1,0 +1,238 @@
+#include "monitor/backup/backup_records.h"
+
+#include <algorithm>
+
+#include "monitor/catalog/volume_record.h"
+
+namespace kobalt {
+namespace {
+
+constexpr std::size_t kMaxTargetCount = 100;
+constexpr std::size_t kMaxPolicyCount = 1000;
+constexpr std::size_t kMaxTargetBytes = 16 << 10;
+constexpr std::uint64_t kMinIntervalMilliseconds = 1000;
+constexpr std::size_t kMaxVolumeErrorBytes = 300;
+
+std::string get_target_key(const std::string& name) { return "target " + name; }
+std::string get_policy_key(const std::string& name) { return "policy " + name; }
+std::string get_job_key(std::uint64_t job_id) { return "job " + format_job_id(job_id); }
+
+proto::BackupRecord make_record(std::string key) {
+  proto::BackupRecord record;
+  record.set_key(std::move(key));
+  return record;
+}
+
+proto::BackupRecord make_target_record(const proto::BackupTarget& target) {
+  proto::BackupRecord record = make_record(get_target_key(target.name()));
+  *record.mutable_target() = target;
+  return record;
+}
+
+/// Accepts a record that equals the existing one.
+Result<void> check_addition(const ChangeDraft& draft, const proto::BackupRecord& record,
+                            std::size_t count, std::size_t max_count) {
+  if (const proto::BackupRecord* existing = draft.find_backup_record(record.key())) {
+    return existing->SerializeAsString() == record.SerializeAsString()
+               ? Result<void>()
+               : make_error(ErrorCode::kAlreadyExists,
+                            "backup {} already exists with other settings", record.key());
+  }
+  if (count >= max_count) {
+    return make_error(ErrorCode::kFailedPrecondition, "backup {} would exceed the limit of {}",
+                      record.key(), max_count);
+  }
+  return {};
+}
+
+void add_record(ChangeDraft& draft, const proto::BackupRecord& record, std::string action,
+                std::string detail) {
+  if (draft.find_backup_record(record.key()) == nullptr) {
+    draft.put_backup_record(record);
+    draft.log_action({std::move(action), record.key(), std::move(detail)});
+  }
+}
+
+/// Cuts `text` between two UTF-8 characters.
+std::string truncate_text(const std::string& text, std::size_t max_bytes) {
+  while (max_bytes < text.size() && (text[max_bytes] & 0xc0) == 0x80) {
+    --max_bytes;
+  }
+  return text.substr(0, max_bytes);
+}
+
+proto::VolumeBackupState& edit_backup_state(proto::VolumeRecord& volume,
+                                            const proto::BackupJob& job) {
+  for (proto::VolumeBackupState& state : *volume.mutable_backups()) {
+    if (state.target_name() == job.target_name() && state.policy_name() == job.policy_name()) {
+      return state;
+    }
+  }
+  proto::VolumeBackupState& state = *volume.add_backups();
+  state.set_target_name(job.target_name());
+  state.set_policy_name(job.policy_name());
+  state.set_backup_time(job.submit_time());
+  return state;
+}
+
+void erase_obsolete_states(const ChangeDraft& draft, proto::VolumeRecord& volume) {
+  const auto is_obsolete = [&](const proto::VolumeBackupState& state) {
+    return !check_target_exists(draft, state.target_name()) ||
+           (!state.policy_name().empty() &&
+            draft.find_backup_record(get_policy_key(state.policy_name())) == nullptr);
+  };
+  auto& states = *volume.mutable_backups();
+  states.erase(std::remove_if(states.begin(), states.end(), is_obsolete), states.end());
+}
+
+}  // namespace
+
+BackupCatalog read_backup_catalog(const ChangeDraft& draft) {
+  BackupCatalog catalog;
+  for (const proto::BackupRecord* record : draft.list_backup_records()) {
+    if (record->has_target()) {
+      catalog.targets.push_back(&record->target());
+    } else if (record->has_policy()) {
+      catalog.policies.push_back(&record->policy());
+    } else {
+      catalog.jobs.push_back(&record->job());
+    }
+  }
+  return catalog;
+}
+
+Result<void> check_target_exists(const ChangeDraft& draft, const std::string& name) {
+  if (draft.find_backup_record(get_target_key(name)) == nullptr) {
+    return make_error(ErrorCode::kNotFound,
+                      "no backup target is named {}; see `kobalt backup target list`",
+                      quote_text(name));
+  }
+  return {};
+}
+
+Result<void> check_backup_target(const ChangeDraft& draft, const proto::BackupTarget& target) {
+  if (target.ByteSizeLong() > kMaxTargetBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "the target's settings exceed {} bytes",
+                      kMaxTargetBytes);
+  }
+  return validate_name(target.name()).and_then([&] {
+    return check_addition(draft, make_target_record(target),
+                          read_backup_catalog(draft).targets.size(), kMaxTargetCount);
+  });
+}
+
+Result<void> add_backup_target(ChangeDraft& draft, const proto::BackupTarget& target) {
+  return check_backup_target(draft, target).map([&] {
+    add_record(draft, make_target_record(target), "backup.target.add", quote_text(target.url()));
+  });
+}
+
+Result<void> remove_backup_target(ChangeDraft& draft, const std::string& name) {
+  const BackupCatalog catalog = read_backup_catalog(draft);
+  for (const proto::BackupPolicy* policy : catalog.policies) {
+    if (policy->target_name() == name) {
+      return make_error(ErrorCode::kInUse, "policy '{}' uses target '{}'; delete it first",
+                        policy->name(), name);
+    }
+  }
+  for (const proto::BackupJob* job : catalog.jobs) {
+    if (job->target_name() == name && !is_finished(*job)) {
+      return make_error(ErrorCode::kInUse,
+                        "job {0} uses target '{1}'; wait, or run `kobalt backup cancel {0}`",
+                        format_job_id(job->job_id()), name);
+    }
+  }
+  return check_target_exists(draft, name).map([&] {
+    draft.put_backup_record(make_record(get_target_key(name)));
+    draft.log_action({"backup.target.remove", get_target_key(name)});
+  });
+}
+
+Result<void> create_backup_policy(ChangeDraft& draft, const proto::BackupPolicy& policy) {
+  if (policy.interval_milliseconds() < kMinIntervalMilliseconds || policy.keep_count() == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a policy needs an interval of at least 1s, and keeps at least 1 backup");
+  }
+  if (!policy.prefix().empty() && !validate_name(policy.prefix())) {
+    return make_error(ErrorCode::kInvalidArgument, "no volume's name can start with {}",
+                      quote_text(policy.prefix()));
+  }
+  proto::BackupRecord record = make_record(get_policy_key(policy.name()));
+  *record.mutable_policy() = policy;
+  return validate_name(policy.name())
+      .and_then([&] { return check_target_exists(draft, policy.target_name()); })
+      .and_then([&] {
+        return check_addition(draft, record, read_backup_catalog(draft).policies.size(),
+                              kMaxPolicyCount);
+      })
+      .map(
+          [&] { add_record(draft, record, "backup.policy.create", "to " + policy.target_name()); });
+}
+
+Result<void> delete_backup_policy(ChangeDraft& draft, const std::string& name) {
+  if (draft.find_backup_record(get_policy_key(name)) == nullptr) {
+    return make_error(ErrorCode::kNotFound,
+                      "no backup policy is named {}; see `kobalt backup policy list`",
+                      quote_text(name));
+  }
+  draft.put_backup_record(make_record(get_policy_key(name)));
+  draft.log_action({"backup.policy.delete", get_policy_key(name)});
+  return {};
+}
+
+Result<proto::BackupJob> load_backup_job(const ChangeDraft& draft, std::uint64_t job_id) {
+  if (const proto::BackupRecord* record = draft.find_backup_record(get_job_key(job_id))) {
+    return record->job();
+  }
+  return make_error(ErrorCode::kNotFound, "there is no job {}; see `kobalt backup status`",
+                    format_job_id(job_id));
+}
+
+void put_backup_job(ChangeDraft& draft, const proto::BackupJob& job) {
+  proto::BackupRecord record = make_record(get_job_key(job.job_id()));
+  *record.mutable_job() = job;
+  draft.put_backup_record(record);
+}
+
+void erase_backup_job(ChangeDraft& draft, std::uint64_t job_id) {
+  draft.put_backup_record(make_record(get_job_key(job_id)));
+}
+
+const proto::VolumeBackupState* find_backup_state(const proto::VolumeRecord& volume,
+                                                  const std::string& target_name,
+                                                  const std::string& policy_name) {
+  const auto found = std::ranges::find_if(volume.backups(), [&](const auto& state) {
+    return state.target_name() == target_name && state.policy_name() == policy_name;
+  });
+  return found == volume.backups().end() ? nullptr : &*found;
+}
+
+void record_backup_job(ChangeDraft& draft, const proto::BackupJob& job, std::uint64_t now) {
+  for (int index = 0; index < job.volumes_size(); ++index) {
+    const proto::VolumeRecord* found = draft.find_volume(job.volumes(index).volume_id());
+    if (found == nullptr ||
+        (!is_finished(job) &&
+         find_backup_state(*found, job.target_name(), job.policy_name()) != nullptr)) {
+      continue;
+    }
+    proto::VolumeRecord volume = *found;
+    proto::VolumeBackupState& state = edit_backup_state(volume, job);
+    if (job.state() == proto::BACKUP_JOB_FAILED) {
+      state.set_error_message(truncate_text(job.outcome().error_message(), kMaxVolumeErrorBytes));
+      state.set_error_time(now);
+    } else if (job.state() == proto::BACKUP_JOB_SUCCEEDED) {
+      const proto::CreatedBackup& backup = job.outcome().backups(index);
+      if (state.backup_id().empty() || backup.snapshot_time() >= state.backup_time()) {
+        state.set_backup_id(backup.backup_id());
+        state.set_backup_time(backup.snapshot_time());
+      }
+      state.set_submit_time(job.submit_time());
+      state.clear_error_message();
+      state.clear_error_time();
+    }
+    erase_obsolete_states(draft, volume);
+    draft.put_volume(std::move(volume));
+  }
+}
+
+}  // namespace kobalt

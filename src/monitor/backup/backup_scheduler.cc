@@ -1,0 +1,314 @@
+#include "monitor/backup/backup_scheduler.h"
+
+#include <algorithm>
+
+#include "monitor/backup/backup_jobs.h"
+#include "monitor/catalog/volume_record.h"
+
+namespace kobalt {
+namespace {
+
+constexpr std::uint32_t kMaxAttemptCount = 20;
+/// Multiplied by the number of attempts.
+constexpr std::uint64_t kRetryDelayMilliseconds = 2000;
+constexpr std::uint64_t kSubmitterPriorityMilliseconds = 5000;
+constexpr std::uint64_t kPolicyRetryDelayMilliseconds = 60'000;
+/// Bounds the time that one claim takes on the leader.
+constexpr int kMaxSearchedVolumeCount = 2000;
+
+bool is_due(const proto::VolumeRecord& volume, const proto::BackupPolicy& policy,
+            std::uint64_t now) {
+  const proto::VolumeBackupState* state =
+      find_backup_state(volume, policy.target_name(), policy.name());
+  const std::uint64_t interval = policy.interval_milliseconds();
+  // After a step of the clock in either direction, the unsigned differences are large.
+  return volume.importer().empty() && !volume.has_import_base() &&
+         (state == nullptr ||
+          ((state->backup_id().empty() || now - state->submit_time() >= interval) &&
+           now - state->error_time() >= std::min(interval, kPolicyRetryDelayMilliseconds)));
+}
+
+bool is_full(const proto::BackupReply& reply, const proto::BackupClaim& claim) {
+  return std::cmp_greater_equal(reply.jobs_size(), claim.max_count());
+}
+
+}  // namespace
+
+BackupScheduler::BackupScheduler(EventLoop& loop, const MonitorOptions& options,
+                                 const ClusterState& state, LeaseTable& volume_leases)
+    : loop_(loop), options_(options), volume_leases_(volume_leases), start_time_(loop.get_time()) {
+  for (const auto& [key, record] : state.get_backup_records()) {
+    if (record.job().state() == proto::BACKUP_JOB_RUNNING) {
+      grant_lease(record.job());
+    }
+  }
+}
+
+Result<proto::BackupReply> BackupScheduler::apply_command(ChangeDraft& draft,
+                                                          const proto::BackupCommand& command) {
+  proto::BackupReply reply;
+  const Result<void> result = check_enabled(draft, Feature::kBackups, "a backup").and_then([&] {
+    if (!draft.has_command(command.request_token())) {
+      return apply_once(draft, command, reply).map([&] {
+        draft.add_command(command.request_token());
+      });
+    }
+    if (const auto job = load_backup_job(draft, command.submit_job().job_id())) {
+      *reply.add_jobs() = *job;
+    }
+    return Result<void>();
+  });
+  if (!reply.jobs().empty()) {
+    check_invariants(draft);
+  }
+  return result.map([&] { return reply; });
+}
+
+Result<void> BackupScheduler::apply_once(ChangeDraft& draft, const proto::BackupCommand& command,
+                                         proto::BackupReply& reply) {
+  const auto add_job = [&](const proto::BackupJob& job) { *reply.add_jobs() = job; };
+  const std::uint64_t now = options_.read_unix_milliseconds();
+  switch (command.command_case()) {
+    case proto::BackupCommand::kAddTarget:
+      return command.is_trial() ? check_backup_target(draft, command.add_target())
+                                : add_backup_target(draft, command.add_target());
+    case proto::BackupCommand::kRemoveTarget:
+      return remove_backup_target(draft, command.remove_target());
+    case proto::BackupCommand::kCreatePolicy:
+      return create_backup_policy(draft, command.create_policy());
+    case proto::BackupCommand::kDeletePolicy:
+      search_positions_.erase(command.delete_policy());
+      return delete_backup_policy(draft, command.delete_policy());
+    case proto::BackupCommand::kSubmitJob:
+      return load_backup_job(draft, command.submit_job().job_id())
+          .or_else([&](const Error& /*absence*/) {
+            return queue_backup_job(
+                draft, command.submit_job(), now,
+                command.will_claim() ? now + kSubmitterPriorityMilliseconds : 0);
+          })
+          .map(add_job);
+    case proto::BackupCommand::kCancelJob:
+      return cancel_job(draft, command.cancel_job()).map(add_job);
+    case proto::BackupCommand::kClaimJobs:
+      return validate_holder(command.claim_jobs().worker_name()).map([&] {
+        claim_jobs(draft, command.claim_jobs(), reply);
+      });
+    case proto::BackupCommand::kReportJob:
+      return apply_report(draft, command.report_job()).map(add_job);
+    case proto::BackupCommand::COMMAND_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "the backup command is empty or unknown");
+}
+
+void BackupScheduler::claim_jobs(ChangeDraft& draft, const proto::BackupClaim& claim,
+                                 proto::BackupReply& reply) {
+  const std::uint64_t now = options_.read_unix_milliseconds();
+  const bool is_worker = claim.job_id() == 0;
+  if (is_worker) {
+    std::erase_if(worker_contact_times_, [&](const auto& entry) {
+      return loop_.get_time() - entry.second > kBackupLeaseTimeout;
+    });
+    worker_contact_times_[claim.worker_name()] = loop_.get_time();
+  }
+  BackupCatalog catalog = read_backup_catalog(draft);
+  for (const proto::BackupTarget* target : catalog.targets) {
+    *reply.add_targets() = *target;
+  }
+  std::vector<proto::BackupPolicy> policies;
+  policies.reserve(catalog.policies.size());
+  for (const proto::BackupPolicy* policy : catalog.policies) {
+    policies.push_back(*policy);
+  }
+  std::ranges::sort(catalog.jobs, {}, &proto::BackupJob::submit_time);
+  std::vector<std::uint64_t> job_ids;
+  for (const proto::BackupJob* job : catalog.jobs) {
+    if (!is_finished(*job) && !has_valid_lease(job->job_id()) &&
+        (is_worker ? job->due_time() <= now : job->job_id() == claim.job_id())) {
+      job_ids.push_back(job->job_id());
+    }
+  }
+  for (auto job_id = job_ids.begin(); job_id != job_ids.end() && !is_full(reply, claim); ++job_id) {
+    proto::BackupJob job = *load_backup_job(draft, *job_id);
+    if (job.attempt() >= kMaxAttemptCount) {
+      set_job_error(job, {ErrorCode::kUnavailable,
+                          fmt::format("the workers of {} attempts have stopped", job.attempt())});
+      finish_job(draft, std::move(job));
+    } else if (std::ranges::none_of(job.volumes(), [&](const proto::BackupJobVolume& volume) {
+                 return is_locked(volume.volume_id(), *job_id);
+               })) {
+      *reply.add_jobs() = start_attempt(draft, std::move(job), claim.worker_name());
+    }
+  }
+  // The policies take turns at being first.
+  ++claim_count_;
+  for (std::size_t index = 0; is_worker && index < policies.size(); ++index) {
+    claim_policy_jobs(draft, policies[(claim_count_ + index) % policies.size()], claim, reply);
+  }
+}
+
+void BackupScheduler::claim_policy_jobs(ChangeDraft& draft, const proto::BackupPolicy& policy,
+                                        const proto::BackupClaim& claim,
+                                        proto::BackupReply& reply) {
+  const std::uint64_t now = options_.read_unix_milliseconds();
+  const auto& volume_ids = draft.get_state().get_volume_ids();
+  std::string& position = search_positions_[policy.name()];
+  auto entry =
+      position.empty() ? volume_ids.lower_bound(policy.prefix()) : volume_ids.upper_bound(position);
+  for (int count = 0; count < kMaxSearchedVolumeCount && !is_full(reply, claim); ++count, ++entry) {
+    if (entry == volume_ids.end() || !entry->first.starts_with(policy.prefix())) {
+      position.clear();
+      return;
+    }
+    position = entry->first;
+    const proto::VolumeRecord* volume = draft.find_volume(entry->second);
+    // Each unfinished job of a policy has a lease, because only an expiry repeats it.
+    if (volume == nullptr || !is_due(*volume, policy, now) || is_locked(entry->second, 0) ||
+        std::ranges::any_of(leases_, [&](const auto& lease) {
+          return lease.second.volume_ids.contains(entry->second);
+        })) {
+      continue;
+    }
+    proto::BackupJob job;
+    job.set_job_id(loop_.generate_random() | 1U);
+    job.set_target_name(policy.target_name());
+    job.set_policy_name(policy.name());
+    job.set_keep_count(policy.keep_count());
+    job.set_submit_time(now);
+    job.add_volumes()->set_name(entry->first);
+    job.mutable_volumes(0)->set_volume_id(entry->second);
+    record_backup_job(draft, job, now);
+    *reply.add_jobs() = start_attempt(draft, std::move(job), claim.worker_name());
+  }
+}
+
+proto::BackupJob BackupScheduler::start_attempt(ChangeDraft& draft, proto::BackupJob job,
+                                                const std::string& worker_name) {
+  job.set_state(proto::BACKUP_JOB_RUNNING);
+  job.set_attempt(job.attempt() + 1);
+  job.set_worker_name(worker_name);
+  job.set_due_time(0);
+  put_backup_job(draft, job);
+  grant_lease(job);
+  return job;
+}
+
+Result<proto::BackupJob> BackupScheduler::apply_report(ChangeDraft& draft,
+                                                       const proto::BackupJobReport& report) {
+  Result<proto::BackupJob> job = load_backup_job(draft, report.job_id());
+  if (!job || job->attempt() != report.attempt() || job->state() != proto::BACKUP_JOB_RUNNING) {
+    return make_error(ErrorCode::kFenced, "attempt {} of job {} has ended", report.attempt(),
+                      format_job_id(report.job_id()));
+  }
+  if (!report.has_outcome()) {
+    return renew_lease(report).map([&] { return *job; });
+  }
+  const bool has_failed = report.outcome().error_code() != 0;
+  if (!has_failed && job->kind() == proto::BACKUP_JOB_CREATE &&
+      report.outcome().backups_size() != job->volumes_size()) {
+    return make_error(ErrorCode::kInvalidArgument, "the report has {} backups, expected {}",
+                      report.outcome().backups_size(), job->volumes_size());
+  }
+  *job->mutable_outcome() = report.outcome();
+  // The worker may not have learned of the cancellation, but only a restore can still be undone.
+  if (job->is_cancelled() && job->kind() == proto::BACKUP_JOB_RESTORE) {
+    set_job_error(*job, {ErrorCode::kFailedPrecondition, "the job was cancelled"});
+  }
+  if (!has_failed || !report.should_retry() || job->is_cancelled() || !job->policy_name().empty()) {
+    return finish_job(draft, std::move(*job));
+  }
+  job->set_state(proto::BACKUP_JOB_QUEUED);
+  job->set_due_time(options_.read_unix_milliseconds() + kRetryDelayMilliseconds * job->attempt());
+  put_backup_job(draft, *job);
+  leases_.erase(job->job_id());
+  return job;
+}
+
+Result<void> BackupScheduler::renew_lease(const proto::BackupJobReport& report) {
+  JobLease& own = leases_.at(report.job_id());
+  own.expiry_time = loop_.get_time() + kBackupLeaseTimeout;
+  std::set<VolumeId> origin_ids(report.origin_volume_ids().begin(),
+                                report.origin_volume_ids().end());
+  for (const VolumeId origin_id : origin_ids) {
+    for (const auto& [job_id, lease] : leases_) {
+      // Two jobs of several volumes each could wait for one another.
+      if (job_id != report.job_id() && has_valid_lease(job_id) &&
+          !own.origin_ids.contains(origin_id) &&
+          (lease.origin_ids.contains(origin_id) || lease.volume_ids == std::set{origin_id})) {
+        return make_error(ErrorCode::kInUse, "job {} uses volume_id={}", format_job_id(job_id),
+                          origin_id);
+      }
+    }
+  }
+  own.origin_ids = std::move(origin_ids);
+  return {};
+}
+
+Result<proto::BackupJob> BackupScheduler::cancel_job(ChangeDraft& draft, std::uint64_t job_id) {
+  return load_backup_job(draft, job_id).map([&](proto::BackupJob job) {
+    if (is_finished(job)) {
+      return job;
+    }
+    draft.log_action({"backup.cancel", "job " + format_job_id(job_id)});
+    job.set_is_cancelled(true);
+    // The worker of a running job cleans up, and reports the end.
+    if (has_valid_lease(job_id)) {
+      put_backup_job(draft, job);
+      return job;
+    }
+    set_job_error(job, {ErrorCode::kFailedPrecondition, "the job was cancelled"});
+    return finish_job(draft, std::move(job));
+  });
+}
+
+proto::BackupJob BackupScheduler::finish_job(ChangeDraft& draft, proto::BackupJob job) {
+  leases_.erase(job.job_id());
+  return finish_backup_job(draft, volume_leases_, std::move(job),
+                           options_.read_unix_milliseconds());
+}
+
+void BackupScheduler::grant_lease(const proto::BackupJob& job) {
+  JobLease& lease = leases_[job.job_id()] = {loop_.get_time() + kBackupLeaseTimeout};
+  for (const proto::BackupJobVolume& volume : job.volumes()) {
+    lease.volume_ids.insert(volume.volume_id());
+  }
+}
+
+bool BackupScheduler::has_valid_lease(std::uint64_t job_id) const {
+  const auto lease = leases_.find(job_id);
+  return lease != leases_.end() && lease->second.expiry_time > loop_.get_time();
+}
+
+bool BackupScheduler::is_locked(VolumeId volume_id, std::uint64_t job_id) const {
+  return std::ranges::any_of(leases_, [&](const auto& entry) {
+    const JobLease& lease = entry.second;
+    return entry.first != job_id && lease.expiry_time > loop_.get_time() &&
+           (lease.volume_ids.contains(volume_id) || lease.origin_ids.contains(volume_id));
+  });
+}
+
+std::vector<std::string> BackupScheduler::list_workers() const {
+  std::vector<std::string> names;
+  for (const auto& [name, contact_time] : worker_contact_times_) {
+    if (loop_.get_time() - contact_time <= kBackupLeaseTimeout) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+bool BackupScheduler::may_have_workers() const {
+  return loop_.get_time() - start_time_ <= kBackupLeaseTimeout || !list_workers().empty();
+}
+
+void BackupScheduler::check_invariants(const ChangeDraft& draft) const {
+  std::size_t running_count = 0;
+  for (const proto::BackupJob* job : read_backup_catalog(draft).jobs) {
+    const bool is_running = job->state() == proto::BACKUP_JOB_RUNNING;
+    KOBALT_CHECK(is_running == leases_.contains(job->job_id()));
+    running_count += is_running ? 1 : 0;
+  }
+  KOBALT_CHECK(running_count == leases_.size());
+}
+
+}  // namespace kobalt

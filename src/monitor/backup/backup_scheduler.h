@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "io/event_loop.h"
+#include "monitor/backup/backup_records.h"
+#include "monitor/catalog/lease_table.h"
+#include "monitor/state/monitor_options.h"
+
+namespace kobalt {
+
+/// Hands the backup jobs to workers, one at a time for each volume, and creates those of policies
+/// when a worker asks. The leases last for one term. They only avoid duplicate work: a worker that
+/// has lost its job harms neither a target nor a volume.
+class BackupScheduler {
+ public:
+  /// The references outlive the scheduler.
+  BackupScheduler(EventLoop& loop, const MonitorOptions& options, const ClusterState& state,
+                  LeaseTable& volume_leases);
+
+  Result<proto::BackupReply> apply_command(ChangeDraft& draft, const proto::BackupCommand& command);
+
+  /// Returns the workers that have asked for jobs recently.
+  [[nodiscard]] std::vector<std::string> list_workers() const;
+  /// False only if the term has lasted long enough to tell.
+  [[nodiscard]] bool may_have_workers() const;
+
+  /// Exactly the running jobs have leases.
+  void check_invariants(const ChangeDraft& draft) const;
+
+ private:
+  struct JobLease {
+    TimePoint expiry_time;
+    std::set<VolumeId> volume_ids;
+    /// The origins whose templates the job is storing.
+    std::set<VolumeId> origin_ids;
+  };
+
+  Result<void> apply_once(ChangeDraft& draft, const proto::BackupCommand& command,
+                          proto::BackupReply& reply);
+  void claim_jobs(ChangeDraft& draft, const proto::BackupClaim& claim, proto::BackupReply& reply);
+  void claim_policy_jobs(ChangeDraft& draft, const proto::BackupPolicy& policy,
+                         const proto::BackupClaim& claim, proto::BackupReply& reply);
+  proto::BackupJob start_attempt(ChangeDraft& draft, proto::BackupJob job,
+                                 const std::string& worker_name);
+  Result<proto::BackupJob> apply_report(ChangeDraft& draft, const proto::BackupJobReport& report);
+  Result<void> renew_lease(const proto::BackupJobReport& report);
+  Result<proto::BackupJob> cancel_job(ChangeDraft& draft, std::uint64_t job_id);
+  proto::BackupJob finish_job(ChangeDraft& draft, proto::BackupJob job);
+
+  void grant_lease(const proto::BackupJob& job);
+  [[nodiscard]] bool has_valid_lease(std::uint64_t job_id) const;
+  /// Ignores the lease of `job_id`.
+  [[nodiscard]] bool is_locked(VolumeId volume_id, std::uint64_t job_id) const;
+
+  EventLoop& loop_;
+  const MonitorOptions& options_;
+  LeaseTable& volume_leases_;
+  TimePoint start_time_;
+  /// By job id.
+  std::map<std::uint64_t, JobLease> leases_;
+  std::map<std::string, TimePoint> worker_contact_times_;
+  /// By policy: the volume name after which its search for due volumes continues.
+  std::map<std::string, std::string> search_positions_;
+  std::size_t claim_count_ = 0;
+};
+
+}  // namespace kobalt

@@ -1,0 +1,69 @@
+"""Backups to a real MinIO restore into a new cluster."""
+
+import random
+
+import pytest
+from backup_support import SMALL_CLUSTER, TARGET, BackupTarget, get_json_error, list_open_jobs
+from dev_cluster import MIB, wait_until
+from kobalt_bench.minio import BUCKET, MinioServer
+from transfer_support import import_contents, write_volume
+
+
+@pytest.fixture
+def minio(tmp_path):
+    with MinioServer(tmp_path / "minio") as server:
+        yield server
+
+
+def test_target_and_key_restore_into_a_new_cluster(start_cluster, minio, tmp_path):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    target = BackupTarget(cluster, tmp_path, *minio.list_target_options("site/a"))
+    first = random.randbytes(20 * MIB)
+    import_contents(cluster, "vm", first)
+    first_id = target.create_backup("vm")["id"]
+    second = random.randbytes(MIB) + first[MIB:]
+    write_volume(cluster, "vm", 0, second[:MIB])
+
+    minio.stop_server()
+    target.queue_backup("vm")
+    wait_until(lambda: list_open_jobs(cluster)[0]["failure"], "the first attempt has failed")
+    minio.start_server()
+    wait_until(lambda: not list_open_jobs(cluster), "a later attempt has succeeded")
+    cluster.destroy_cluster()
+    cluster.create_cluster(**SMALL_CLUSTER)
+    cluster.expected_exits.clear()
+
+    target = BackupTarget(cluster, tmp_path, *minio.list_target_options("site/a/"))
+    backups = target.list_backups("--volume", "vm")
+    assert [backup["uploaded_bytes"] // MIB for backup in backups] == [20, 1]
+    target.check_restore(first_id, first)
+    target.run_command("delete", first_id)
+    target.check_restore(backups[1]["id"], second)
+    assert get_json_error(cluster, "backup", "verify", first_id, "--from", TARGET)["code"] == (
+        "not_found"
+    )
+    target.run_command("delete", backups[1]["id"])
+    assert minio.list_keys() == ["site/a/repository"]
+
+
+def test_listing_continues_after_a_full_page(start_cluster, minio, tmp_path):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    target = BackupTarget(cluster, tmp_path, *minio.list_target_options(""))
+    cluster.create_volume("vm", MIB)
+    backup_id = target.create_backup("vm")["id"]
+    # These sort before the records of any backup.
+    minio.send_request("/backups/0/[1-1100]", "--request", "PUT", "--data", "")
+
+    assert target.list_ids() == [backup_id]
+
+
+def test_wrong_bucket_and_credentials_are_named(start_cluster, minio, tmp_path):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    command = ["backup", "target", "add", TARGET, "--key-file", tmp_path / "key"]
+    options = minio.list_target_options("a")
+
+    absent_bucket = [option.replace(f"s3://{BUCKET}", "s3://absent") for option in options]
+    assert "NoSuchBucket" in get_json_error(cluster, *command, *absent_bucket)["message"]
+    minio.credentials_path.write_text(minio.credentials_path.read_text().rstrip() + "x\n")
+    assert get_json_error(cluster, *command, *options)["code"] == "permission_denied"
+    assert not (tmp_path / "key").exists()
