@@ -13,7 +13,7 @@ class ContentIdRecorder {
  public:
   explicit ContentIdRecorder(Session& session);
 
-  /// Ignores a failure, as with a client's credential or before an upgrade is finalized.
+  /// Ignores a failure, as with a gateway's credential or before an upgrade is finalized.
   void cache_id(const VolumeReference& snapshot, ContentId id) const;
 
  private:

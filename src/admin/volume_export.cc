@@ -25,11 +25,15 @@ Result<VolumeReference> resolve_image_source(Session& session, const std::string
 }
 
 Result<void> write_image(VolumeAccess& access, Transfer& transfer, const std::string& name,
-                         Output& output) {
+                         bool is_delta, Output& output) {
   Session& session = access.get_session();
   const ContentIdRecorder recorder(session);
   const auto copy_content = [&](Volume& volume, const proto::VolumeInfo& info) {
-    return export_raw_image(transfer, volume, output).map([&](ContentId id) {
+    const DeltaHeader header{volume.get_size_bytes(), "", name.substr(name.find('@') + 1)};
+    const Result<ContentId> exported = is_delta
+                                           ? export_full_delta(transfer, volume, header, output)
+                                           : export_raw_image(transfer, volume, output);
+    return exported.map([&](ContentId id) {
       if (info.snapshot_id() != 0) {
         recorder.cache_id({name, info.volume_id(), info.snapshot_id()}, id);
       }
@@ -94,8 +98,11 @@ void warn_if_altered(Session& session, const std::string& name) {
 }  // namespace
 
 Result<std::uint64_t> export_volume(Session& session, const ExportOptions& options) {
-  const bool is_delta = !options.since_snapshot.empty();
-  if (is_delta && !is_snapshot_name(options.name)) {
+  const bool has_base = !options.since_snapshot.empty();
+  if (has_base && options.format == "raw") {
+    return make_error(ErrorCode::kInvalidArgument, "--since writes a delta file, not --format raw");
+  }
+  if (has_base && !is_snapshot_name(options.name)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--since compares two snapshots; take one and export {}@SNAPSHOT",
                       options.name);
@@ -110,8 +117,9 @@ Result<std::uint64_t> export_volume(Session& session, const ExportOptions& optio
   return open_output(transfer, options.path, options.should_overwrite)
       .and_then([&](const std::unique_ptr<Output>& output) {
         access.emplace(session);
-        return is_delta ? write_delta(*access, transfer, options, *output)
-                        : write_image(*access, transfer, options.name, *output);
+        return has_base ? write_delta(*access, transfer, options, *output)
+                        : write_image(*access, transfer, options.name, options.format == "delta",
+                                      *output);
       })
       .map([&] { return transfer.copied_bytes; });
 }

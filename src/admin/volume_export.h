@@ -12,8 +12,10 @@ struct ExportOptions {
   /// This and `should_overwrite` are as for open_output.
   std::string path;
   bool should_overwrite = false;
-  /// If set, the output is a delta file with this base, and otherwise a raw image.
+  /// If set, the output is a delta file with this base.
   std::string since_snapshot;
+  /// "raw", "delta", or empty for the one that `since_snapshot` implies.
+  std::string format;
 };
 
 /// Returns the number of data bytes that were copied.

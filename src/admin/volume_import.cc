@@ -10,6 +10,7 @@
 #include "transfer/backup_gpt.h"
 #include "transfer/converted_image.h"
 #include "transfer/delta_file.h"
+#include "transfer/delta_file_v2.h"
 #include "transfer/image_format.h"
 #include "transfer/raw_image.h"
 
@@ -107,8 +108,20 @@ class Importer {
 
   Result<void> apply_delta(const std::string& input_name, const Buffer& head,
                            absl::FunctionRef<Result<InputFile>()> obtain_file) {
+    if (DeltaFileV2::is_full_copy(head.get_span())) {
+      return obtain_file().and_then([&](const InputFile& file) { return import_full_copy(file); });
+    }
     const DeltaInput input{input_name, *find_delta_version(head.get_span()), obtain_file};
     return import_delta(access_, transfer_, input, options_.name, options_.allows_unverified_base);
+  }
+
+  Result<void> import_full_copy(const InputFile& file) {
+    DeltaFileV2 delta(file);
+    const auto copy_data = [&](Volume& volume, const proto::VolumeInfo& /*info*/) {
+      return delta.apply_changes(transfer_, volume);
+    };
+    return delta.verify_file(transfer_).and_then(
+        [&](const DeltaHeader& header) { return fill_new_volume(header.volume_bytes, copy_data); });
   }
 
   [[nodiscard]] Result<void> check_format(const std::string& input_name, ByteSpan head,

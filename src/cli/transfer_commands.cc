@@ -96,6 +96,10 @@ void add_export_command(const CommandGroup& volume_group) {
       .add_option("--since", options->since_snapshot,
                   "Write a delta file: the changes since this snapshot")
       ->type_name("SNAPSHOT");
+  parser
+      .add_option("--format", options->format,
+                  "Without --since, delta writes a full copy without its holes (default: raw)")
+      ->check(CLI::IsMember({"raw", "delta"}));
   parser.add_flag("--overwrite", options->should_overwrite,
                   "Use even a block device with a file system or another signature");
 }

@@ -167,7 +167,7 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kCloneSnapshot.id, kAdmins},
     {kBeginImport.id, kAdmins},
     {kCommitImport.id, kAdmins},
-    {kCacheContentId.id, kAdmins},
+    {kCacheContentId.id, kClients},
     {kListSnapshots.id, kGateways},
     {kFlattenVolume.id, kAdmins},
     {kChangeSettings.id, kAdmins},

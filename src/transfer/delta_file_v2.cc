@@ -47,6 +47,13 @@ bool has_only_known_blocks(ByteSpan present, ByteSpan base_hashes, ByteSpan resu
 
 }  // namespace
 
+bool DeltaFileV2::is_full_copy(ByteSpan head) {
+  ByteReader reader(head);
+  reader.read_bytes(Cursor().offset_bytes + kRecordHeaderBytes);
+  return find_delta_version(head) == kVersion && reader.read_string().empty() &&
+         !reader.has_failed();
+}
+
 Result<DeltaHeader> DeltaFileV2::verify_file(const Transfer& transfer) {
   const auto ignore_change = [](const Change& /*change*/) { return Result<void>(); };
   return read_header()

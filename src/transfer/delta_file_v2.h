@@ -18,6 +18,9 @@ class DeltaFileV2 final : public DeltaFile {
 
   using DeltaFile::DeltaFile;
 
+  /// Returns whether `head`, the start of a file, is that of a full copy, which has no base.
+  static bool is_full_copy(ByteSpan head);
+
   Result<DeltaHeader> verify_file(const Transfer& transfer) override;
   Result<bool> matches_base(const Transfer& transfer, Volume& volume,
                             ContentIdSource get_volume_id) override;

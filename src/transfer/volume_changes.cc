@@ -4,6 +4,7 @@
 
 #include "transfer/delta_file_v2.h"
 #include "transfer/volume_reader.h"
+#include "transfer/zero_blocks.h"
 
 namespace kobalt {
 namespace {
@@ -96,6 +97,25 @@ Result<ContentId> export_delta(Transfer& transfer, const VolumeChanges& source,
   };
   return writer.write_header(header, source.base_id)
       .and_then([&] { return read_changes(transfer, "Copying", source, write_change); })
+      .and_then([&] { return writer.finish_file(); });
+}
+
+Result<ContentId> export_full_delta(Transfer& transfer, Volume& volume, const DeltaHeader& header,
+                                    Output& output) {
+  DeltaWriter writer(output);
+  const auto write_data = [&](std::uint64_t offset_bytes, const Buffer& data) {
+    Result<void> result;
+    visit_nonzero_runs(data.get_span(), [&](std::size_t start, std::size_t size_bytes) {
+      transfer.copied_bytes += size_bytes;
+      result = result.and_then([&] {
+        return writer.write_change({offset_bytes + start, size_bytes}, {},
+                                   data.get_span().subspan(start, size_bytes));
+      });
+    });
+    return result;
+  };
+  return writer.write_header(header, {})
+      .and_then([&] { return read_data(transfer, "Copying", volume, write_data); })
       .and_then([&] { return writer.finish_file(); });
 }
 

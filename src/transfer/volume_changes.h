@@ -23,4 +23,8 @@ Result<ContentId> derive_content_id(const Transfer& transfer, const VolumeChange
 Result<ContentId> export_delta(Transfer& transfer, const VolumeChanges& source,
                                const DeltaHeader& header, Output& output);
 
+/// Like export_delta, with a base of zeros, which has no name in `header`.
+Result<ContentId> export_full_delta(Transfer& transfer, Volume& volume, const DeltaHeader& header,
+                                    Output& output);
+
 }  // namespace kobalt
