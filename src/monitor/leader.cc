@@ -175,8 +175,8 @@ void Leader::edit_map(ChangeDraft& draft) {
   deletable_copies_ = reconfiguration.select_deletable_copies();
 }
 
-Result<proto::HeartbeatReply> Leader::handle_heartbeat(proto::HeartbeatRequest request,
-                                                       ClusterVersion version) {
+Result<std::string> Leader::handle_heartbeat(proto::HeartbeatRequest request,
+                                             ClusterVersion version) {
   const Result<ServerId> server_id = parse_server_id(request.server_id());
   if (!server_id) {
     return forward_error(server_id);
@@ -203,6 +203,7 @@ Result<proto::HeartbeatReply> Leader::handle_heartbeat(proto::HeartbeatRequest r
     return forward_error(supported);
   }
   proto::HeartbeatReply reply;
+  std::string reply_bytes;
   // A server that installed an epoch during its staging would pass it to clients, whose requests
   // the other servers could not serve yet.
   const Epoch known_epoch = request.epoch() < distributor_.get_activated_epoch()
@@ -212,8 +213,7 @@ Result<proto::HeartbeatReply> Leader::handle_heartbeat(proto::HeartbeatRequest r
                          decode_version(request.cluster_version()) < state_.get_version() ||
                          request.generation_revision() < state_.get_generation_revision();
   if (is_behind && (pipeline_.is_established() || is_mutated("commit_send_unconfirmed_update"))) {
-    *reply.mutable_update() = state_.build_server_update(known_epoch, request.generation_revision(),
-                                                         options_.generation_page_size);
+    reply_bytes = generation_log_.encode_update(known_epoch, request.generation_revision());
   }
   activity_.record_heartbeat(*server_id, request.samples());
   row_confirmation_.handle_heartbeat(request, reply);
@@ -228,7 +228,8 @@ Result<proto::HeartbeatReply> Leader::handle_heartbeat(proto::HeartbeatRequest r
   *reply.mutable_disk_orders() = disk_policy_.build_orders(
       *server_id, view.draining_partitions.empty() ? nullptr : plans_.get_assignment());
   loss_acceptance_.amend_orders(*server_id, *reply.mutable_disk_orders());
-  return reply;
+  reply.AppendToString(&reply_bytes);
+  return reply_bytes;
 }
 
 void Leader::add_deletable_copies(ServerId server_id, proto::HeartbeatReply& reply) const {

@@ -10,6 +10,7 @@
 #include "monitor/catalog/lease_table.h"
 #include "monitor/catalog/salvage_fence.h"
 #include "monitor/catalog/volume_watches.h"
+#include "monitor/commit/generation_log.h"
 #include "monitor/commit/lost_change_finder.h"
 #include "monitor/commit/recovery_service.h"
 #include "monitor/commit/transaction_pipeline.h"
@@ -75,8 +76,8 @@ class Leader {
     return first_outage_token_ + tracker_.get_outage_revision();
   }
 
-  Result<proto::HeartbeatReply> handle_heartbeat(proto::HeartbeatRequest request,
-                                                 ClusterVersion version);
+  /// Returns a serialized HeartbeatReply.
+  Result<std::string> handle_heartbeat(proto::HeartbeatRequest request, ClusterVersion version);
 
   /// Returns whether a server holds more than the committed state. Either this leader was deposed,
   /// or etcd lost data; the next commit tells which, and in the second case stops the monitors.
@@ -125,6 +126,7 @@ class Leader {
   PlanCache plans_;
   MapSender map_sender_;
   UpdateDistributor distributor_;
+  GenerationLog generation_log_{state_, options_.generation_page_size};
   CommitQuorum quorum_;
   TransactionPipeline pipeline_;
   RecoveryService recovery_;

@@ -375,8 +375,10 @@ void add_server_routes(RequestRouter& router) {
   router.route_request(kPollCommits, std::mem_fn(&Leader::handle_commit_poll));
   router.route_server_request(kRegisterServer, handle_registration);
   router.route_server_request(kHeartbeat, [](Leader& leader, auto request, Responder responder) {
-    responder.send_result(
-        leader.handle_heartbeat(std::move(request), responder.get_caller().version));
+    const Result<std::string> reply =
+        leader.handle_heartbeat(std::move(request), responder.get_caller().version);
+    reply ? responder.send_reply(Message{to_byte_span(*reply)})
+          : responder.send_error(reply.error());
   });
   router.route_request(kReportLinks, handle_link_report);
   router.route_request(kStopServer, handle_stop);

@@ -21,7 +21,13 @@ MAX_WAIT_MILLISECONDS = 250
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_cluster_arguments(parser)
-    defaults = {"volumes": 150_000, "snapshots": 14, "attachments": 62_500, "gateways": 2_500}
+    defaults = {
+        "volumes": 150_000,
+        "snapshots": 14,
+        "attachments": 62_500,
+        "gateways": 2_500,
+        "servers": 6,
+    }
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default, help="(default: %(default)s)")
 
@@ -51,7 +57,10 @@ def measure_idle_load(driver: Driver, leader_pid: int, report: Report) -> None:
     report.add_figure("  share of the leader's thread", 100 * share, "%", maximum=50)
 
 
-def measure_rotation(driver: Driver, options: argparse.Namespace, report: Report) -> None:
+def measure_rotation(
+    driver: Driver, options: argparse.Namespace, leader_pid: int, report: Report
+) -> None:
+    initial_seconds = read_main_thread_cpu_seconds(leader_pid)
     start_time = time.monotonic()
     driver.run_command(
         "rotate_snapshots",
@@ -65,6 +74,11 @@ def measure_rotation(driver: Driver, options: argparse.Namespace, report: Report
         time.sleep(1.5)
         periods.append(driver.run_command("take_catalog_statistics"))
     report.add_figure("Rotation", time.monotonic() - start_time, "s", maximum=600)
+    report.add_figure(
+        "  CPU time of the leader's thread",
+        read_main_thread_cpu_seconds(leader_pid) - initial_seconds,
+        "s",
+    )
     for kind in ("command", "renewal"):
         seconds = max(period[f"max_{kind}_seconds"] for period in periods)
         report.add_figure(f"  longest {kind}", 1000 * seconds, "ms", maximum=MAX_WAIT_MILLISECONDS)
@@ -99,7 +113,8 @@ def measure_failover(
 
 
 def run_benchmark(options: argparse.Namespace, report: Report) -> None:
-    with start_cluster(options, CLUSTER_ARGUMENTS) as cluster, start_driver(cluster) as driver:
+    arguments = ("--servers", options.servers, *CLUSTER_ARGUMENTS)
+    with start_cluster(options, arguments) as cluster, start_driver(cluster) as driver:
         fill_catalog(driver, options)
         driver.run_command(
             "start_gateways", gateway_count=options.gateways, attachment_count=options.attachments
@@ -107,6 +122,6 @@ def run_benchmark(options: argparse.Namespace, report: Report) -> None:
         leader_pid = cluster.find_leader()["pid"]
         time.sleep(IDLE_SECONDS)
         measure_idle_load(driver, leader_pid, report)
-        measure_rotation(driver, options, report)
+        measure_rotation(driver, options, leader_pid, report)
         measure_memory(cluster, leader_pid, report)
         measure_failover(cluster, options, leader_pid, report)

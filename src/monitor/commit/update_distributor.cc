@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "protocol/messages/server_methods.h"
 
@@ -50,16 +51,12 @@ void UpdateDistributor::push_grants() {
   }
   pushed_grant_revision_ = state_.get_grant_revision();
   const ClusterMap& map = state_.get_map();
+  RequestCache cache;
   for (const auto& [server_id, entry] : map.servers) {
     const ServerView& view = tracker_.get_view(server_id);
     // A server that has not reported to this leader gets the update with its first heartbeat.
     if (view.liveness != Liveness::kDown && view.heartbeat.epoch() != 0) {
-      proto::StageUpdateRequest request;
-      *request.mutable_update() =
-          state_.build_server_update(map.epoch, view.heartbeat.generation_revision());
-      get_channel(server_id, entry.address)
-          .call_method(kStageUpdate, request, kRequestTimeout,
-                       [](const Result<proto::StageUpdateReply>&) {});
+      stage_update(server_id, 0, cache, [] {});
     }
   }
   push_timer_.start(kPushIntervalPerServer * std::ssize(map.servers), [this] { push_grants(); });
@@ -71,11 +68,14 @@ void UpdateDistributor::distribute_generations(Task completion) {
 }
 
 // A server that restarts gets the whole table before it serves.
+std::uint64_t UpdateDistributor::get_known_revision(ServerId server_id) const {
+  const std::uint64_t* confirmed = find_value(confirmed_revisions_, server_id);
+  return std::max(tracker_.get_view(server_id).heartbeat.generation_revision(),
+                  confirmed == nullptr ? 0 : *confirmed);
+}
+
 bool UpdateDistributor::is_unfenced(ServerId server_id, std::uint64_t revision) const {
-  const ServerView& view = tracker_.get_view(server_id);
-  const auto confirmed = confirmed_revisions_.find(server_id);
-  return !view.is_stopped && view.heartbeat.generation_revision() < revision &&
-         (confirmed == confirmed_revisions_.end() || confirmed->second < revision);
+  return !tracker_.get_view(server_id).is_stopped && get_known_revision(server_id) < revision;
 }
 
 void UpdateDistributor::schedule_round() {
@@ -89,10 +89,15 @@ void UpdateDistributor::start_round() {
   staged_epoch_ = state_.get_map().epoch;
   round_completions_ = std::exchange(next_completions_, {});
   round_servers_.clear();
+  RequestCache cache;
   for (const auto& [server_id, entry] : state_.get_map().servers) {
     if (tracker_.get_view(server_id).liveness != Liveness::kDown) {
       round_servers_.push_back(server_id);
-      stage_update(server_id, entry.address);
+      stage_update(server_id, staged_epoch_, cache, [this, round = round_] {
+        if (round == round_ && --pending_reply_count_ == 0) {
+          finish_round();
+        }
+      });
     }
   }
   pending_reply_count_ = round_servers_.size();
@@ -108,23 +113,29 @@ RpcChannel& UpdateDistributor::get_channel(ServerId server_id, const std::string
   return *channel;
 }
 
-void UpdateDistributor::stage_update(ServerId server_id, const std::string& address) {
-  const proto::HeartbeatRequest& heartbeat = tracker_.get_view(server_id).heartbeat;
-  proto::StageUpdateRequest request;
-  request.set_epoch(staged_epoch_);
-  *request.mutable_update() =
-      state_.build_server_update(heartbeat.epoch(), heartbeat.generation_revision());
-  get_channel(server_id, address)
-      .call_method(kStageUpdate, request, kRequestTimeout,
-                   [this, server_id, round = round_](const Result<proto::StageUpdateReply>& reply) {
-                     if (reply) {
-                       std::uint64_t& revision = confirmed_revisions_[server_id];
-                       revision = std::max(revision, reply->generation_revision());
-                     }
-                     if (round == round_ && --pending_reply_count_ == 0) {
-                       finish_round();
-                     }
-                   });
+void UpdateDistributor::stage_update(ServerId server_id, Epoch epoch, RequestCache& cache,
+                                     Task completion) {
+  const ClusterMap& map = state_.get_map();
+  const Epoch known_epoch = epoch == 0 ? map.epoch : tracker_.get_view(server_id).heartbeat.epoch();
+  const std::uint64_t known_revision = get_known_revision(server_id);
+  const auto [cached, is_new] = cache.try_emplace({known_epoch, known_revision});
+  if (is_new) {
+    proto::StageUpdateRequest request;
+    request.set_epoch(epoch);
+    *request.mutable_update() = state_.build_server_update(known_epoch, known_revision);
+    cached->second = request.SerializeAsString();
+  }
+  auto handle_reply = [this, server_id, completion = std::move(completion)](
+                          const Result<proto::StageUpdateReply>& reply) mutable {
+    if (reply) {
+      std::uint64_t& revision = confirmed_revisions_[server_id];
+      revision = std::max(revision, reply->generation_revision());
+    }
+    completion();
+  };
+  get_channel(server_id, map.servers.at(server_id).address)
+      .send_request(kStageUpdate.id, {to_byte_span(cached->second)}, kRequestTimeout,
+                    make_reply_parser<proto::StageUpdateReply>(std::move(handle_reply)));
 }
 
 void UpdateDistributor::finish_round() {

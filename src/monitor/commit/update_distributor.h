@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "io/timer.h"
@@ -36,11 +38,18 @@ class UpdateDistributor {
   [[nodiscard]] Epoch get_activated_epoch() const { return activated_epoch_; }
 
  private:
+  /// Serialized StageUpdateRequests by the epoch and the revision that their recipients have.
+  /// Nearly all servers share one of them.
+  using RequestCache = absl::btree_map<std::pair<Epoch, std::uint64_t>, std::string>;
+
   void schedule_round();
   void start_round();
   void push_grants();
   RpcChannel& get_channel(ServerId server_id, const std::string& address);
-  void stage_update(ServerId server_id, const std::string& address);
+  /// Returns the highest revision of the generation table that the server is known to have.
+  [[nodiscard]] std::uint64_t get_known_revision(ServerId server_id) const;
+  /// With `epoch` 0, it sends only the generations. All users of `cache` pass the same `epoch`.
+  void stage_update(ServerId server_id, Epoch epoch, RequestCache& cache, Task completion);
   void finish_round();
   void continue_activation();
 
@@ -48,7 +57,7 @@ class UpdateDistributor {
   const ClusterState& state_;
   const ServerTracker& tracker_;
   absl::btree_map<ServerId, std::unique_ptr<RpcChannel>> channels_;
-  /// The highest revision of the generation table that each server has confirmed in a round.
+  /// The highest revision of the generation table that each server has confirmed in a reply.
   absl::btree_map<ServerId, std::uint64_t> confirmed_revisions_;
   /// Counts rounds, so that late replies are ignored.
   std::uint64_t round_ = 0;

@@ -13,7 +13,7 @@ constexpr Duration kRequestTimeout = std::chrono::seconds(20);
 /// Covers the time in which the servers report to a new leader.
 constexpr int kMaxWaitCount = 10;
 constexpr Duration kWaitInterval = std::chrono::milliseconds(200);
-/// Bounds the replies that one iteration of the loop sums up.
+/// Bounds the replies that wait to be summed.
 constexpr std::size_t kMaxRunningRequests = 32;
 constexpr int kCacheFactor = 10;
 constexpr Duration kMaxCacheDuration = std::chrono::seconds(10);
@@ -38,6 +38,9 @@ void add_reply(const proto::MeasureExclusiveDataReply& reply, std::vector<std::u
 
 template <typename Request, typename Reply, typename Sum>
 struct SpaceMeter::Survey {
+  using ReplyType = Reply;
+  using SumType = Sum;
+
   Method<Request, Reply> method;
   /// Without partitions.
   Request request;
@@ -46,7 +49,7 @@ struct SpaceMeter::Survey {
   absl::btree_set<ServerId> failed_server_ids;
   /// These two belong to the present round.
   PartitionsByServer unasked_servers;
-  Sum sum;
+  std::shared_ptr<Sum> sum;
 };
 
 template <typename SurveyType>
@@ -62,13 +65,13 @@ void SpaceMeter::start_round(const std::shared_ptr<SurveyType>& survey) {
     return;
   }
   survey->unasked_servers = std::move(*assignment);
-  survey->sum.clear();
+  survey->sum = std::make_shared<typename SurveyType::SumType>();
   run_concurrently(
       kMaxRunningRequests,
       [&](std::size_t, Callback<void> finish) { ask_next_server(survey, std::move(finish)); },
       [this, survey](const Result<void>& result) {
         if (result || result.error().code == ErrorCode::kFailedPrecondition) {
-          survey->callback(result.map([&] { return std::move(survey->sum); }));
+          survey->callback(result.map([&] { return std::move(*survey->sum); }));
         } else {
           start_round(survey);
         }
@@ -91,21 +94,56 @@ void SpaceMeter::ask_next_server(const std::shared_ptr<SurveyType>& survey,
   }
   auto request = survey->request;
   request.mutable_partition_ids()->Assign(node.mapped().begin(), node.mapped().end());
-  auto handle_reply = [this, survey, server_id,
-                       callback = std::move(callback)](const auto& reply) mutable {
-    if (reply) {
-      add_reply(*reply, survey->sum);
+  auto handle_outcome = [this, survey, server_id,
+                         callback = std::move(callback)](const Result<void>& outcome) mutable {
+    if (outcome) {
       ask_next_server(survey, std::move(callback));
-    } else if (reply.error().code == ErrorCode::kUnsupported) {
+    } else if (outcome.error().code == ErrorCode::kUnsupported) {
       callback(make_error(ErrorCode::kFailedPrecondition,
                           "server {} runs a release that does not count its data", server_id));
     } else {
       survey->failed_server_ids.insert(server_id);
-      callback(forward_error(reply));
+      callback(outcome);
+    }
+  };
+  auto handle_reply = [this, survey,
+                       finish = std::move(handle_outcome)](const Result<Message>& reply) mutable {
+    if (reply) {
+      add_in_background(*survey, std::string(to_string_view(reply->metadata)), std::move(finish));
+    } else {
+      finish(forward_error(reply));
     }
   };
   channels_.try_emplace(server->address, context_, server->address, RpcChannel::kMinSilenceTimeout)
-      .first->second.call_method(survey->method, request, kRequestTimeout, std::move(handle_reply));
+      .first->second.send_request(survey->method.id, {to_byte_span(request.SerializeAsString())},
+                                  kRequestTimeout, std::move(handle_reply));
+}
+
+template <typename SurveyType>
+void SpaceMeter::add_in_background(const SurveyType& survey, std::string reply_bytes,
+                                   Callback<void> callback) {
+  auto outcome = std::make_shared<Result<void>>();
+  background_tasks_.emplace_back(
+      [outcome, sum = survey.sum, bytes = std::move(reply_bytes)] {
+        *outcome = parse_control_message<typename SurveyType::ReplyType>({to_byte_span(bytes)})
+                       .map([&](const auto& reply) { add_reply(reply, *sum); });
+      },
+      [outcome, callback = std::move(callback)]() mutable { callback(*outcome); });
+  if (background_tasks_.size() == 1) {
+    start_background_task();
+  }
+}
+
+void SpaceMeter::start_background_task() {
+  context_.loop.run_in_background(std::move(background_tasks_.front().first),
+                                  lifetime_.guard([this] {
+                                    Task completion = std::move(background_tasks_.front().second);
+                                    background_tasks_.pop_front();
+                                    if (!background_tasks_.empty()) {
+                                      start_background_task();
+                                    }
+                                    completion();
+                                  }));
 }
 
 void SpaceMeter::measure_volumes(Callback<std::shared_ptr<const VolumeBytes>> callback) {

@@ -3,8 +3,11 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 #include <memory>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "base/layers.h"
@@ -49,6 +52,12 @@ class SpaceMeter {
   /// Asks the servers that the round has not asked yet, one after the other.
   template <typename SurveyType>
   void ask_next_server(const std::shared_ptr<SurveyType>& survey, Callback<void> callback);
+  /// Parses `reply_bytes` and adds them to the round's sum on another thread. The replies of all
+  /// servers have an entry for each volume, which takes seconds in a large cluster.
+  template <typename SurveyType>
+  void add_in_background(const SurveyType& survey, std::string reply_bytes,
+                         Callback<void> callback);
+  void start_background_task();
 
   RpcContext context_;
   const ClusterState& state_;
@@ -58,6 +67,9 @@ class SpaceMeter {
   std::vector<Callback<std::shared_ptr<const VolumeBytes>>> volume_callbacks_;
   std::shared_ptr<const VolumeBytes> cached_volumes_;
   TimePoint cache_expiry_time_ = TimePoint::min();
+  /// Work and its completion. Only the first runs, so the sums need no lock, and the requests to
+  /// etcd, which share the background threads, never wait.
+  std::deque<std::pair<Task, Task>> background_tasks_;
   Lifetime lifetime_;
 };
 
