@@ -80,12 +80,23 @@ void log_submission(ChangeDraft& draft, const proto::BackupJob& job) {
   }
 }
 
+/// A recovery from outdated state takes the volume from the job, because a guest may have used it.
+Result<void> check_restorable(const proto::VolumeRecord& volume, const proto::BackupJob& job) {
+  if (volume.importer() != get_restore_holder(job.job_id())) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' no longer belongs to the job",
+                      volume.name());
+  }
+  return check_detached(volume);
+}
+
 void finish_restore(ChangeDraft& draft, LeaseTable& volume_leases, proto::BackupJob& job) {
   Result<proto::VolumeRecord> volume =
       load_volume(draft, job.volumes(0).name(), job.volumes(0).volume_id());
-  if (const Result<void> detached = volume.and_then(check_detached); !detached) {
+  const Result<void> validity =
+      volume.and_then([&](const auto& record) { return check_restorable(record, job); });
+  if (!validity) {
     if (job.outcome().error_code() == 0) {
-      set_job_error(job, detached.error());
+      set_job_error(job, validity.error());
     }
   } else if (job.outcome().error_code() == 0) {
     volume->clear_importer();
