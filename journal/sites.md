@@ -87,4 +87,7 @@ Further pools should therefore default to 32,768 partitions, which still gives e
 
 ## Not done
 
+`6/kill-site/4k` ran once, with an unoptimized build on a machine whose load rose from 86 to 244. It had no I/O error, no partition moved, and a new volume was
+attached 3.3 s after the loss. Its latencies say nothing: the longest I/O took 9.0 s, and the p99 of the control, which stores nothing, was 1.5 s.
+
 Monitors have no site, so no finding says that one site has most of the etcd members.
