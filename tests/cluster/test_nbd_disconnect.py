@@ -1,5 +1,8 @@
 """The requests that precede NBD_CMD_DISC take effect, and precede those of a later connection."""
 
+import time
+from pathlib import Path
+
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, TIMEOUT_SECONDS
 from gateway_support import choose_tcp_address
@@ -100,3 +103,46 @@ def test_stalled_write_before_a_disconnect_is_answered_after_a_restart(cluster, 
     cluster.start_processes()
     assert is_completed(handle, cookie, TIMEOUT_SECONDS)
     assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == NEW_BLOCK
+
+
+@pytest.fixture
+def mixed_uris(cluster):
+    """Returns the TCP URI and the Unix URI of one volume."""
+    cluster.create_volume("disk", VOLUME_BYTES)
+    tcp_uri = cluster.attach_volume("disk", "--tcp", choose_tcp_address(cluster))
+    (socket_path,) = Path(cluster.read_config()["runtime_directory"]).rglob("?" * 16 + ".sock")
+    return tcp_uri, f"nbd+unix:///?socket={socket_path}"
+
+
+@pytest.mark.parametrize("is_opened_early", [False, True])
+def test_unix_successor_is_not_reverted_by_a_tcp_close_in_transit(
+    cluster, mixed_uris, is_opened_early
+):
+    tcp_uri, unix_uri = mixed_uris
+    predecessor = connect_to_written_volume(tcp_uri)
+    successor = connect_nbd(unix_uri) if is_opened_early else None
+    # These writes exhaust the connection's budget, so the close waits behind the last one.
+    cluster.pause_processes("server-1", "server-2")
+    cookies = [start_write(predecessor, 0, OLD_BLOCK) for _ in range(1024)]
+    start_write(predecessor, LAST_OFFSET, OLD_BLOCK)
+    start_write(predecessor, CHUNK_BYTES, bytes(4 * CHUNK_BYTES))
+    assert not is_completed(predecessor, cookies[0], 1)
+    close_connection(predecessor)
+    successor = successor or connect_nbd(unix_uri)
+    cookie = start_write(successor, LAST_OFFSET, NEW_BLOCK)
+    assert not is_completed(successor, cookie, 1)
+    cluster.resume_processes("server-1", "server-2")
+    assert is_completed(successor, cookie, TIMEOUT_SECONDS)
+    time.sleep(STALL_SECONDS)
+    assert read_range(successor, LAST_OFFSET, BLOCK_BYTES) == NEW_BLOCK
+
+
+def test_tcp_and_unix_connections_overwrite_each_other(cluster, mixed_uris):
+    handles = [connect_nbd(uri) for uri in mixed_uris]
+    for value in range(20):
+        block = bytes([value]) * BLOCK_BYTES
+        write_range(handles[value % 2], 0, block)
+        if value == 9:
+            cluster.stop_processes("gateway-1")
+            cluster.start_processes("gateway-1")
+        assert read_range(handles[1], 0, BLOCK_BYTES) == block

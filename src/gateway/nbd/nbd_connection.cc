@@ -62,6 +62,9 @@ void Connection::resume_session(const proto::NbdSession& session) {
   repeated_write_generation_ = session.write_generation();
   open_generation_ = session.open_generation();
   is_passed_on_ = session.is_passed_on();
+  if (session.is_overtaken()) {
+    overtaking_writes_.add_write(OvertakingWrites::kWholeVolume, probe_.query_output());
+  }
   poll_peer_close();
   is_resuming_ = true;
   handle_bytes(to_byte_span(session.input()));
@@ -96,6 +99,7 @@ std::optional<proto::NbdSession> Connection::save_session() const {
   }
   session.set_open_generation(open_generation_);
   session.set_is_passed_on(is_passed_on_);
+  session.set_is_overtaken(!overtaking_writes_.is_empty());
   session.set_reply_prefix_bytes(writer_.get_prefix_bytes());
   StringWriter input(*session.mutable_input());
   executor_.visit_pending_requests(*this, [&](const GuestRequest& request, const Buffer& payload) {
@@ -113,6 +117,12 @@ void Connection::append_unparsed_input(std::string& input) const {
   input += to_string_view(payload_.get_span());
   input.resize(input.size() - missing_bytes_.size());
   input += to_string_view(ByteSpan(backlog_).subspan(backlog_offset_bytes_));
+}
+
+void Connection::record_unix_write(ByteRange range) {
+  if (probe_.is_enabled() && is_admitted() && !has_peer_closed_) {
+    overtaking_writes_.add_write(range, probe_.query_output());
+  }
 }
 
 bool Connection::mark_overlapped_writes(ByteRange range) {
@@ -164,7 +174,11 @@ void Connection::scan_for_disconnect() {
 
 bool Connection::has_final_write(ByteRange range) const {
   const auto overlaps_range = [&](ByteRange write) { return has_overlap(write, range); };
-  return has_peer_closed_ &&
+  if (state_ == State::kAwaitingProbe &&
+      overlaps_range({request_.offset_bytes, request_.size_bytes})) {
+    return true;
+  }
+  return (has_peer_closed_ || is_tcp()) &&
          (std::ranges::any_of(pending_writes_, overlaps_range, &PendingWrite::range) ||
           std::ranges::any_of(unstarted_writes_, overlaps_range));
 }
@@ -320,6 +334,8 @@ bool Connection::run_step(ByteSpan& input) {
       return true;
     case State::kAwaitingMemory:
       return charge_request();
+    case State::kAwaitingProbe:
+      return try_dispatch_request();
     case State::kRequestHeader:
     case State::kWritePayload:
       if (state_ == State::kRequestHeader && charged_bytes_ >= kConnectionBudgetBytes) {
@@ -329,7 +345,10 @@ bool Connection::run_step(ByteSpan& input) {
       if (!missing_bytes_.empty()) {
         return false;
       }
-      state_ == State::kRequestHeader ? handle_request_header() : dispatch_request();
+      if (state_ == State::kWritePayload) {
+        return try_dispatch_request();
+      }
+      handle_request_header();
       return true;
     default:
       return false;
@@ -395,17 +414,43 @@ bool Connection::charge_request() {
   }
   memory_timer_.record_success();
   charged_bytes_ += cost_bytes;
+  if (block_request.is_mutation() && !is_tcp()) {
+    owner_.record_unix_write({request_.offset_bytes, request_.size_bytes});
+  }
   if (request_.command == Command::kWrite && request_.size_bytes > 0) {
     state_ = State::kWritePayload;
     payload_ = Buffer::allocate(request_.size_bytes);
     missing_bytes_ = payload_.get_span();
-  } else {
-    dispatch_request();
+    return true;
   }
-  return true;
+  return try_dispatch_request();
 }
 
-void Connection::dispatch_request() {
+bool Connection::is_request_overtaken() {
+  if (overtaking_writes_.is_empty() || !request_.is_mutation()) {
+    return false;
+  }
+  overtaking_writes_.remove_confirmed(probe_.query_output());
+  return overtaking_writes_.overlaps_range({request_.offset_bytes, request_.size_bytes});
+}
+
+bool Connection::try_dispatch_request() {
+  const bool is_overtaken = is_request_overtaken();
+  if (!is_overtaken || drops_replies_ || !probe_.is_enabled()) {
+    dispatch_request(is_overtaken);
+    return true;
+  }
+  // If no prefix byte is left, a request is unanswered, whose reply serves as the probe.
+  if (overtaking_writes_.needs_probe({request_.offset_bytes, request_.size_bytes},
+                                     probe_.query_output())) {
+    writer_.send_prefix_byte();
+  }
+  state_ = State::kAwaitingProbe;
+  memory_timer_.schedule_retry([this] { resume_input(); });
+  return false;
+}
+
+void Connection::dispatch_request(bool is_overtaken) {
   expect_request_header();
   const bool is_repeated = has_repeated_requests();
   repeated_request_count_ -= is_repeated ? 1 : 0;
@@ -417,12 +462,17 @@ void Connection::dispatch_request() {
   if (request_.is_mutation() && !unstarted_writes_.empty()) {
     unstarted_writes_.pop_front();
   }
+  const auto refuse_write = [&](const char* reason) {
+    error = {ErrorValue::kIoError, reason};
+    spdlog::warn("volume {}: not writing at offset_bytes={}: {}", description_.name,
+                 request_.offset_bytes, reason);
+  };
   const bool is_unreachable = drops_replies_ || (has_peer_closed_ && !is_tcp());
   if (block_request.is_mutation() && ((is_repeated && are_repeated_writes_stale()) ||
                                       (is_unreachable && has_other_writer_since_close()))) {
-    error = {ErrorValue::kIoError, "another gateway wrote to the volume during this write"};
-    spdlog::warn("volume {}: not writing at offset_bytes={}: {}", description_.name,
-                 request_.offset_bytes, error->message);
+    refuse_write("another gateway wrote to the volume during this write");
+  } else if (is_overtaken) {
+    refuse_write("a write on the Unix socket may have followed this connection's close");
   }
   if (drops_replies_ && (error || !block_request.is_mutation())) {
     release_bytes(block_request.get_cost_bytes());

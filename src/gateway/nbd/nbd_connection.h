@@ -15,6 +15,7 @@
 #include "gateway/block/executor.h"
 #include "gateway/nbd/nbd_handshake.h"
 #include "gateway/nbd/nbd_liveness_probe.h"
+#include "gateway/nbd/nbd_overtaking_writes.h"
 #include "gateway/nbd/nbd_reply_writer.h"
 #include "gateway/nbd/nbd_session.pb.h"
 #include "gateway/nbd/nbd_unsent_replies.h"
@@ -50,6 +51,8 @@ class ConnectionOwner {
   virtual bool must_wait_for_predecessor(const Connection& connection, ByteRange range) = 0;
   /// Calls Connection::mark_overlapped_writes on each connection. Returns whether any marked one.
   virtual bool mark_overlapped_writes(ByteRange range) = 0;
+  /// Calls Connection::record_unix_write on each connection.
+  virtual void record_unix_write(ByteRange range) = 0;
   /// Returns whether Connection::has_repeated_requests holds for any connection.
   [[nodiscard]] virtual bool has_repeated_requests() const = 0;
   /// Returns whether Connection::is_draining_input holds for any connection.
@@ -83,6 +86,8 @@ class Connection final : private StreamHandler, private RequestSource {
   [[nodiscard]] std::optional<proto::NbdSession> save_session() const;
   /// Marks the pending writes that overlap a new write of `range`. Returns whether there are any.
   bool mark_overlapped_writes(ByteRange range);
+  /// See OvertakingWrites.
+  void record_unix_write(ByteRange range);
   /// Whether a request that an earlier gateway had started has not been started again.
   [[nodiscard]] bool has_repeated_requests() const { return repeated_request_count_ > 0; }
 
@@ -94,6 +99,8 @@ class Connection final : private StreamHandler, private RequestSource {
   [[nodiscard]] bool is_draining_input() const { return has_peer_closed_ && !has_disconnected_; }
   /// Whether it has received NBD_CMD_DISC.
   [[nodiscard]] bool has_disconnected() const { return has_disconnected_; }
+  /// Whether another connection's request of `range` must wait. The writes of an open TCP
+  /// connection count too, because its close may be in transit.
   [[nodiscard]] bool has_final_write(ByteRange range) const;
   /// From now on, a client that has disconnected and stalls loses its replies.
   void mark_awaited() { is_awaited_ = true; }
@@ -121,6 +128,8 @@ class Connection final : private StreamHandler, private RequestSource {
     /// `request_` waits for its cost to be charged.
     kAwaitingMemory,
     kWritePayload,
+    /// `request_` is complete, and waits while OvertakingWrites may follow its client's close.
+    kAwaitingProbe,
     /// The client ended the session. The pending requests are still answered.
     kDisconnecting,
     kFailed,
@@ -169,7 +178,10 @@ class Connection final : private StreamHandler, private RequestSource {
   void expect_request_header();
   void handle_request_header();
   bool charge_request();
-  void dispatch_request();
+  bool is_request_overtaken();
+  /// Returns false while `request_` waits for a probe.
+  bool try_dispatch_request();
+  void dispatch_request(bool is_overtaken);
   void send_reply(const Request& request, Result<GuestReply> reply, std::size_t cost_bytes);
   void release_sent_replies();
   void release_bytes(std::size_t size_bytes);
@@ -202,6 +214,7 @@ class Connection final : private StreamHandler, private RequestSource {
   SessionFeatures features_;
   ReplyWriter writer_;
   LivenessProbe probe_;
+  OvertakingWrites overtaking_writes_;
 
   std::array<std::byte, kRequestHeaderBytes> header_{};
   Request request_;

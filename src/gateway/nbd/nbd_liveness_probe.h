@@ -31,6 +31,10 @@ class LivenessProbe {
   explicit LivenessProbe(OutputQuery query_output) : query_output_(std::move(query_output)) {}
 
   [[nodiscard]] bool is_enabled() const { return query_output_ != nullptr; }
+  /// A connection without `query_output` never progresses.
+  [[nodiscard]] OutputProgress query_output() const {
+    return is_enabled() ? query_output_() : OutputProgress();
+  }
   void mark_confirmed(Generation generation) { generation_ = generation; }
 
   /// Returns whether the last probe is still unacknowledged.

@@ -190,12 +190,18 @@ bool Server::must_wait_for_predecessor(const Connection& connection, ByteRange r
     if (&other == &connection && connection.has_peer_closed()) {
       break;
     }
-    if (other.has_final_write(range)) {
+    if (&other != &connection && other.has_final_write(range)) {
       other.mark_awaited();
       return true;
     }
   }
   return false;
+}
+
+void Server::record_unix_write(ByteRange range) {
+  for (Connection& connection : connections_) {
+    connection.record_unix_write(range);
+  }
 }
 
 bool Server::mark_overlapped_writes(ByteRange range) {

@@ -60,6 +60,7 @@ class Server final : private ConnectionOwner {
   void record_peer_close(const Connection& connection) override;
   bool must_wait_for_predecessor(const Connection& connection, ByteRange range) override;
   bool mark_overlapped_writes(ByteRange range) override;
+  void record_unix_write(ByteRange range) override;
   [[nodiscard]] bool has_repeated_requests() const override;
   [[nodiscard]] bool has_draining_connection() const override;
   void remove_connection(const Connection& connection) override;
