@@ -1,12 +1,17 @@
-"""A recovery from an archive that lacks a rollback, a volume and a clone."""
+"""A recovery from an archive that lacks later changes of the catalog."""
 
 import shutil
+import signal
+import subprocess
+import time
 
 import pytest
-from dev_cluster import BLOCK_BYTES, MIB, wait_until
+from dev_cluster import BLOCK_BYTES, MIB, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
+from transfer_support import check_contents, import_contents, start_transfer, wait_until_attached, write_volume
 from verified_load import connect_nbd, write_range
 
 CONFIRMED_RECOVERY = ("cluster", "recover", "--timeout=5s", "--confirm-data-loss")
+SETTINGS = {"servers": 4, "disks": 1, "disk_size": "64M", "partitions": 1}
 
 
 def write_blocks(cluster, name, values_by_index):
@@ -25,31 +30,50 @@ def list_finding_kinds(cluster):
     return {finding["kind"] for finding in cluster.get_status().get("findings", [])}
 
 
-@pytest.fixture
-def recovered(start_cluster):
-    """Returns the cluster, and its stopped servers, which have the data and later archives."""
-    cluster = start_cluster(servers=4, disks=1, disk_size="64M", partitions=1)
-    cluster.create_volume("disk", MIB)
-    for value, name in enumerate(("disk@first", "disk@second"), start=1):
-        write_blocks(cluster, "disk", {0: value, 1: value})
-        cluster.run_kobalt("snapshot", "create", name)
-    cluster.wait_until_healthy()
-    replica_names = cluster.locate_replicas(0)
-    (outdated_name,) = set(cluster.get_names("server")) - set(replica_names)
-    cluster.stop_processes(outdated_name)
-    cluster.run_kobalt("snapshot", "rollback", "disk@first")
-    write_blocks(cluster, "disk", {1: 3})
-    cluster.create_volume("later", MIB)
-    write_blocks(cluster, "later", {0: 4})
-    cluster.run_kobalt("volume", "clone", "disk@second", "clone")
+def stop_server_without_data(cluster):
+    """Returns its name. It keeps the present state as its archive."""
+    (name,) = set(cluster.get_names("server")) - cluster.get_replica_names()
+    time.sleep(STALL_SECONDS)
+    cluster.stop_processes(name)
+    return name
 
+
+def recover_from_server(cluster, outdated_name):
+    """Returns the other servers, which are stopped, and have the data and later archives."""
+    replica_names = set(cluster.get_names("server")) - {outdated_name}
     cluster.kill_processes("etcd-1", "monitor-1", *replica_names)
     shutil.rmtree(cluster.directory / "etcd-1")
     cluster.try_start_processes("etcd-1", "monitor-1", outdated_name, "--timeout=2s")
     cluster.wait_for_status_error("cluster recover")
     assert "--from-outdated-archive" in cluster.run_refused(*CONFIRMED_RECOVERY)
     assert cluster.query_json(*CONFIRMED_RECOVERY, "--from-outdated-archive")["may_be_outdated"]
-    return cluster, replica_names
+    return replica_names
+
+
+def accept_later_archive(cluster, replica_names):
+    """Requires a volume named `later` that only the later archive has."""
+    cluster.try_start_processes(*replica_names, "--timeout=2s")
+    wait_until(lambda: "later" in cluster.run_kobalt("volume", "list").stdout, "it is adopted")
+    cluster.run_kobalt("volume", "accept", "--all")
+    cluster.wait_until_healthy()
+
+
+@pytest.fixture
+def recovered(start_cluster):
+    """Returns the cluster and its stopped servers. It has lost a rollback, a volume and a clone."""
+    cluster = start_cluster(**SETTINGS)
+    cluster.create_volume("disk", MIB)
+    for value, name in enumerate(("disk@first", "disk@second"), start=1):
+        write_blocks(cluster, "disk", {0: value, 1: value})
+        cluster.run_kobalt("snapshot", "create", name)
+    cluster.wait_until_healthy()
+    outdated_name = stop_server_without_data(cluster)
+    cluster.run_kobalt("snapshot", "rollback", "disk@first")
+    write_blocks(cluster, "disk", {1: 3})
+    cluster.create_volume("later", MIB)
+    write_blocks(cluster, "later", {0: 4})
+    cluster.run_kobalt("volume", "clone", "disk@second", "clone")
+    return cluster, recover_from_server(cluster, outdated_name)
 
 
 def test_later_archive_restores_the_lost_records(recovered):
@@ -82,3 +106,87 @@ def test_later_volume_is_renamed_if_its_name_was_reused(recovered):
     cluster.run_kobalt("volume", "accept", "--all")
     assert export_values(cluster, "recovered-2-0") == [4, 0]
     assert export_values(cluster, "later") == [0, 0]
+
+
+@pytest.mark.parametrize("is_accepted_early", [False, True])
+def test_import_that_is_open_in_the_archive_loses_no_later_write(start_cluster, is_accepted_early):
+    cluster = start_cluster(**SETTINGS)
+    monday, tuesday = (bytes([value]) * 4 * MIB for value in (1, 2))
+    for name in ("source", "disk"):
+        import_contents(cluster, name, monday)
+        cluster.run_kobalt("snapshot", "create", f"{name}@monday")
+    write_volume(cluster, "source", 0, tuesday)
+    cluster.run_kobalt("snapshot", "create", "source@tuesday")
+    path = cluster.directory / "tuesday.delta"
+    cluster.run_kobalt("volume", "export", "source@tuesday", path, "--since", "monday")
+    cluster.run_kobalt("volume", "limit", "disk", "--bandwidth", "1M")
+    with start_transfer(cluster, "import", path, "disk") as process:
+        wait_until(
+            lambda: "incomplete" in cluster.run_refused("snapshot", "create", "disk@monday"),
+            "the import has begun",
+        )
+        process.send_signal(signal.SIGSTOP)
+        cluster.run_kobalt("volume", "limit", "disk", "--bandwidth", 0, "--timeout=1s", check=False)
+        outdated_name = stop_server_without_data(cluster)
+        process.send_signal(signal.SIGCONT)
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    write_blocks(cluster, "disk", {1: 3})
+    cluster.create_volume("later", MIB)
+    replica_names = recover_from_server(cluster, outdated_name)
+    if is_accepted_early:
+        cluster.run_kobalt("volume", "accept", "--all")
+    accept_later_archive(cluster, replica_names)
+    if is_accepted_early:
+        # Nothing shows whether the import has completed, so the operator selects the content.
+        assert "is incomplete" in cluster.run_refused("volume", "attach", "disk")
+        check_contents(cluster, "disk@kobalt-incomplete-import", monday)
+        cluster.run_kobalt("snapshot", "delete", "disk@kobalt-incomplete-import")
+    else:
+        check_contents(cluster, "disk@tuesday", tuesday)
+    assert export_values(cluster, "disk") == [2, 3]
+
+
+@pytest.mark.parametrize("keeps_content", [False, True])
+def test_volume_whose_first_import_is_open_in_the_archive_can_be_kept(start_cluster, keeps_content):
+    cluster = start_cluster(**SETTINGS)
+    with start_transfer(cluster, "import", "-", "disk", stdin=subprocess.PIPE) as process:
+        process.stdin.write(b"\1" * 8 * MIB)
+        process.stdin.flush()
+        wait_until_attached(cluster, "disk")
+        outdated_name = stop_server_without_data(cluster)
+        process.stdin.close()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    cluster.run_kobalt("snapshot", "create", "disk@imported")
+    write_blocks(cluster, "disk", {1: 2})
+    cluster.create_volume("later", MIB)
+    replica_names = recover_from_server(cluster, outdated_name)
+    cluster.run_kobalt("volume", "accept", "--all")
+    accept_later_archive(cluster, replica_names)
+    assert "is incomplete" in cluster.run_refused("volume", "attach", "disk")
+    if not keeps_content:
+        cluster.run_kobalt("snapshot", "rollback", "disk@kobalt-incomplete-import")
+    cluster.run_kobalt("snapshot", "delete", "disk@kobalt-incomplete-import")
+    write_blocks(cluster, "disk", {0: 3})
+    assert export_values(cluster, "disk") == [3, 2 if keeps_content else 0]
+
+
+def test_snapshot_group_that_is_open_in_the_archive_changes_no_later_snapshot(start_cluster):
+    cluster = start_cluster(**SETTINGS)
+    for name in ("disk", "other"):
+        cluster.create_volume(name, MIB)
+    write_blocks(cluster, "disk", {0: 1, 1: 1})
+    cluster.attach_volume("disk")
+    cluster.pause_processes("gateway-1")
+    with cluster.start_kobalt("snapshot", "create", "disk@group", "other@group") as process:
+        wait_until(lambda: cluster.query_json("snapshot", "list", "disk"), "the group is open")
+        outdated_name = stop_server_without_data(cluster)
+        cluster.resume_processes("gateway-1")
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    cluster.run_kobalt("volume", "detach", "disk")
+    write_blocks(cluster, "disk", {0: 2})
+    cluster.run_kobalt("snapshot", "create", "disk@second")
+    write_blocks(cluster, "disk", {1: 3})
+    cluster.create_volume("later", MIB)
+    accept_later_archive(cluster, recover_from_server(cluster, outdated_name))
+    contents = [export_values(cluster, name) for name in ("disk@group", "disk@second", "disk")]
+    assert contents == [[1, 1], [2, 1], [2, 3]]

@@ -9,6 +9,7 @@
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_deletion.h"
 #include "monitor/catalog/volume_record.h"
+#include "protocol/messages/import_methods.h"
 #include "protocol/messages/layer_codec.h"
 
 namespace kobalt {
@@ -24,6 +25,39 @@ void include_lost_layers(proto::VolumeRecord& volume) {
   // A lost change may have restored it, so only an operator may purge it.
   if (volume.has_trash()) {
     volume.set_trash_expiry_nanoseconds(Duration::max().count());
+  }
+}
+
+void add_import_marker(proto::VolumeRecord& volume, const proto::LayerSet& layers, bool is_ready) {
+  proto::SnapshotRecord& marker = *volume.add_snapshots();
+  *marker.mutable_layers() = layers;
+  marker.set_uses_origins(volume.uses_origins());
+  marker.mutable_info()->set_name(kImportMarker);
+  marker.mutable_info()->set_size_bytes(volume.size_bytes());
+  marker.mutable_info()->set_is_ready(is_ready);
+}
+
+/// A lost change may have completed an open import or group. Aborting or restarting it would change
+/// the layer map, and the servers would delete or fold the layers of every later write. An import
+/// gets a marker instead, with which the operator keeps or discards its content.
+void close_open_operations(proto::VolumeRecord& volume) {
+  if (volume.has_snapshot_group()) {
+    volume.mutable_snapshots()->RemoveLast();
+    volume.clear_snapshot_group();
+  }
+  if (volume.has_import_base()) {
+    add_import_marker(volume, volume.import_base(), !volume.is_import_base_pending());
+    volume.clear_import_base();
+    volume.clear_is_import_base_pending();
+  } else if (!volume.importer().empty()) {
+    // The marker of a new volume has one layer that nobody has written.
+    LayerSet layers = decode_layer_set(volume.layers());
+    LayerSet marker_layers;
+    marker_layers.add_range({layers.get_top() + 1, layers.get_top() + 1});
+    add_import_marker(volume, encode_layer_set(marker_layers), true);
+    layers.add_range({layers.get_top() + 2, layers.get_top() + 2});
+    *volume.mutable_layers() = encode_layer_set(layers);
+    volume.clear_importer();
   }
 }
 
@@ -109,6 +143,7 @@ void mark_unverified(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord
     volume.set_first_unverified_layer(get_top_layer(volume.layers()) + 1);
   }
   include_lost_layers(volume);
+  close_open_operations(volume);
   if (volume.has_layer_map()) {
     volume.mutable_layer_map()->set_revision(draft.allocate_revision());
   }

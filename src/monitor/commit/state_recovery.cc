@@ -164,7 +164,9 @@ void remove_deleted_snapshots(ChangeDraft& draft, const DeletionTable& deletions
     if (snapshot.info().clone_count() == 0 &&
         ((is_origin_deleted && snapshot.uses_origins()) ||
          has_deleted_snapshot(deletions, volume_id, snapshot.layers()))) {
-      remove_snapshot(draft, volume, index);
+      // Its layer map stays, because a lost change may have kept the layers that it would fold.
+      volume.mutable_snapshots()->DeleteSubrange(index, 1);
+      release_unused_origins(draft, volume);
       draft.put_volume(volume);
     }
   }
