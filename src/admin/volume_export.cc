@@ -84,15 +84,21 @@ Result<void> write_delta(VolumeAccess& access, Transfer& transfer, const ExportO
   });
 }
 
-void warn_if_altered(Session& session, const std::string& name) {
+/// Returns whether it has warned.
+bool warn_if_altered(Session& session, const std::string& name) {
+  if (!is_snapshot_name(name)) {
+    return false;
+  }
   const std::size_t separator = name.find('@');
   const auto snapshots = list_snapshots(session, VolumeReference{name.substr(0, separator)});
   const proto::SnapshotInfo* snapshot =
       snapshots ? find_snapshot(*snapshots, name.substr(separator + 1)) : nullptr;
-  if (snapshot != nullptr && snapshot->is_altered()) {
+  const bool is_altered = snapshot != nullptr && snapshot->is_altered();
+  if (is_altered) {
     session.get_front_end().show_warning(
         fmt::format("an accepted loss may have altered snapshot {} since it was taken", name));
   }
+  return is_altered;
 }
 
 }  // namespace
@@ -107,9 +113,7 @@ Result<std::uint64_t> export_volume(Session& session, const ExportOptions& optio
                       "--since compares two snapshots; take one and export {}@SNAPSHOT",
                       options.name);
   }
-  if (is_snapshot_name(options.name)) {
-    warn_if_altered(session, options.name);
-  }
+  const bool has_warned = warn_if_altered(session, options.name);
   // Opening a named pipe blocks, so it precedes the VolumeAccess, which defers cancellations.
   std::optional<VolumeAccess> access;
   Transfer transfer{session.get_loop(),
@@ -121,7 +125,13 @@ Result<std::uint64_t> export_volume(Session& session, const ExportOptions& optio
                         : write_image(*access, transfer, options.name, options.format == "delta",
                                       *output);
       })
-      .map([&] { return transfer.copied_bytes; });
+      .map([&] {
+        // An export that stalls on a lost partition continues once the loss is accepted.
+        if (!has_warned) {
+          warn_if_altered(session, options.name);
+        }
+        return transfer.copied_bytes;
+      });
 }
 
 }  // namespace kobalt

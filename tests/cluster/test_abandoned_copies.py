@@ -1,8 +1,11 @@
 """What `accept-loss` gives up is kept, never merged, and never served together with the rest."""
 
+import subprocess
+
 import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
+from transfer_support import import_contents, start_transfer, wait_for_failure
 from verified_load import (
     NEW_BLOCK,
     OLD_BLOCK,
@@ -96,3 +99,33 @@ def test_single_survivor_acknowledges_no_write(start_cluster):
     cluster.wait_for_problem("4 partitions with one member")
     cluster.run_dev("add", "--servers=1")
     assert is_completed(handle, cookie, TIMEOUT_SECONDS)
+
+
+def test_import_whose_writes_were_given_up_fails(start_cluster):
+    def count_used_bytes():
+        return sum(volume["used_bytes"] or 0 for volume in cluster.query_json("volume", "list"))
+
+    cluster = start_cluster(servers=7, disks=1, partitions=1)
+    with start_transfer(cluster, "import", "-", "disk", stdin=subprocess.PIPE) as process:
+        process.stdin.write(b"\1" * 4 * CHUNK_BYTES)
+        process.stdin.flush()
+        wait_until(count_used_bytes, "the import's first write")
+        cluster.kill_processes(*cluster.locate_replicas(0))
+        wait_for_up_servers(cluster, 4)
+        cluster.accept_loss()
+        process.stdin.close()
+        wait_for_failure(process)
+    assert cluster.run_refused("volume", "attach", "disk")
+
+
+def test_export_that_outlasts_an_accepted_loss_warns(start_cluster, tmp_path):
+    cluster = start_cluster(servers=7, disks=1, partitions=1)
+    import_contents(cluster, "disk", OLD_BLOCK)
+    cluster.run_kobalt("snapshot", "create", "disk@daily")
+    cluster.kill_processes(*cluster.locate_replicas(0))
+    with start_transfer(cluster, "export", "disk@daily", tmp_path / "image") as process:
+        wait_until(lambda: cluster.get_status().get("stalled_volumes"), "the export waits")
+        wait_for_up_servers(cluster, 4)
+        cluster.accept_loss()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+        assert b"may have altered" in process.stderr.read()

@@ -8,6 +8,7 @@
 #include "base/mutation.h"
 #include "monitor/catalog/attachments.h"
 #include "monitor/catalog/sharing.h"
+#include "monitor/catalog/volume_record.h"
 
 namespace kobalt {
 namespace {
@@ -123,7 +124,9 @@ bool SalvageFence::fence_holders(ChangeDraft& draft, TimePoint now) {
   });
   for (const auto& [volume_id, generation] : unconfirmed_generations_) {
     const proto::VolumeRecord& volume = *draft.find_volume(volume_id);
-    if (now >= deadline_ || leases_.is_holder_silent(volume, now)) {
+    // An import would commit although the accepted loss has taken some of its writes.
+    const bool is_importing = !check_no_import(volume);
+    if (is_importing || now >= deadline_ || leases_.is_holder_silent(volume, now)) {
       evict_holder(draft, leases_, volume);
     }
   }
