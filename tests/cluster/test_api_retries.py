@@ -13,6 +13,7 @@ import nbd
 import pytest
 from api_client import SEQUENCE_HEADER, ApiClient
 from dev_cluster import MIB, wait_until
+from test_upgrade import attach_to_previous_gateway, previous  # noqa: F401
 from verified_load import NEW_BLOCK, connect_nbd, read_range, wait_for_export, write_range
 
 WORKER_COUNT = 64
@@ -519,6 +520,24 @@ def test_repeated_flatten_spares_a_later_clone(start_cluster, tmp_path, has_succ
 
     assert send_with_key(api, f"POST {path}") == (200 if has_succeeded else 404)
     assert cluster.query_json("snapshot", "list", "origin")[0]["clone_count"] == 1
+
+
+def test_repeated_detach_outlasts_an_upgrade_of_the_gateway(cluster, api, previous):  # noqa: F811
+    def send_detach():
+        return send_with_key(api, "POST /v1/volumes/disk/detach", gateway="gateway-1")
+
+    with attach_to_previous_gateway(cluster, previous) as uri:
+        connect_nbd(uri).shutdown()
+    assert send_detach() == 503
+    cluster.start_processes("gateway-1")
+    # The development cluster's gateway has another socket directory.
+    address = wait_until(
+        lambda: (address := cluster.query_json("volume", "info", "disk")["address"]) != uri and address,
+        "the gateway has resumed the volume",
+    )
+    write_range(wait_for_export(address), 0, NEW_BLOCK)
+    wait_until(lambda: send_detach() != 503, "the gateway answers")
+    assert cluster.query_json("volume", "info", "disk")["holder"] is None
 
 
 def test_attach_outlasts_a_crash_of_its_gateway(cluster, api):

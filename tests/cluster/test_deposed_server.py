@@ -52,7 +52,6 @@ def test_write_is_neither_acknowledged_nor_read_after_the_server_returns(start_c
 def test_write_of_an_outdated_epoch_is_not_read_after_accept_loss(start_cluster):
     cluster = start_cluster(**OPTIONS)
     *_, current = write_to_deposed_server(cluster)
-    wait_until(lambda: cluster.get_status()["partitions"]["healthy"] == 1, "the rebuild has ended")
     cluster.kill_processes("gateway-1", *cluster.locate_replicas(0)[:2])
     cluster.wait_for_health("unavailable")
     cluster.restore_connectivity()

@@ -4,8 +4,15 @@ import shutil
 
 import nbd
 import pytest
-from dev_cluster import BLOCK_BYTES, MIB, wait_until
-from test_upgrade import read_log
+from dev_cluster import BLOCK_BYTES, MIB, run_command, wait_until
+from test_upgrade import (  # noqa: F401
+    CURRENT,
+    get_upgrade_status,
+    previous,
+    read_log,
+    restart_as,
+    start_previous_cluster,
+)
 from verified_load import NEW_BLOCK, connect_nbd, read_range, wait_for_export, write_range
 from wire_client import SUCCESS, WireClient, encode_message, encode_request, read_credential
 
@@ -136,3 +143,44 @@ def test_concurrent_first_volumes_get_consecutive_ids(start_cluster, monkeypatch
     volume_ids = sorted(volume["id"] for volume in cluster.query_json("volume", "list"))
     assert 2**40 < volume_ids[0] <= 2**41
     assert volume_ids == list(range(volume_ids[0], volume_ids[0] + len(frames)))
+
+
+def try_start_as(program, cluster, *names):
+    arguments = ("dev", "start", "--dir", cluster.directory, "--timeout=2s", *names)
+    run_command(program, *arguments, check=False)
+
+
+def test_blank_server_does_not_finalize_the_upgrade(start_previous_cluster, previous):  # noqa: F811
+    cluster = start_previous_cluster(servers=4, disks=1)
+    create_detached_volume(cluster)
+    cluster.program = [CURRENT]
+    start_blank_servers_in_wiped_etcd(cluster, "server-4")
+    try_start_as(previous, cluster, "server-1", "server-2", "server-3")
+    wait_until(
+        lambda: "lost its disks" in cluster.run_refused("cluster", "recover", "--timeout=3s"),
+        "every server has reported",
+    )
+    cluster.run_kobalt("cluster", "recover", "--timeout=1s", "--confirm-data-loss")
+    wait_until(lambda: not cluster.list_processes()["server-4"]["pid"], "server-4 has exited")
+    try_start_as(CURRENT, cluster, "server-4")
+    wait_until(lambda: "wipe them" in read_log(cluster, "server-4"), "server-4 is refused")
+    assert not get_upgrade_status(cluster)["is_finalized"]
+    assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
+
+    cluster.kill_processes("server-4")
+    delete_disks(cluster, "server-4")
+    try_start_as(CURRENT, cluster, "server-4")
+    cluster.wait_until_healthy()
+
+
+def test_previous_monitor_leads_after_a_recovery(start_previous_cluster, previous):  # noqa: F811
+    cluster = start_previous_cluster(servers=3, disks=1)
+    create_detached_volume(cluster)
+    cluster.program = [CURRENT]
+    cluster.kill_processes("etcd-1", "monitor-1")
+    shutil.rmtree(cluster.directory / "etcd-1")
+    try_start_as(CURRENT, cluster, "etcd-1", "monitor-1")
+    cluster.run_kobalt("cluster", "recover")
+    cluster.create_volume("later", MIB)
+    restart_as(previous, cluster, "monitor-1")
+    assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["disk", "later"]

@@ -184,7 +184,9 @@ def test_upgrade_under_load_keeps_data_uris_and_outdated_gateway(fleet, previous
     wait_until_finalizable(cluster)
     assert 23 * 3600 < get_upgrade_status(cluster)["remaining_seconds"] <= 24 * 3600
 
-    cluster.run_kobalt("cluster", "finalize-upgrade")
+    # A gateway of the previous release serves its load across the finalization.
+    fleet.switch_gateway(previous, "gateway-2")
+    cluster.run_kobalt("cluster", "finalize-upgrade", "--force")
     assert get_upgrade_status(cluster)["is_finalized"]
     wait_until(lambda: cluster.query_json("volume", "info", "disk")["address"], "it has a token")
     fleet.wait_for_progress()
