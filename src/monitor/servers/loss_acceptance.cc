@@ -140,6 +140,13 @@ ServerSet LossAcceptance::select_writable(const ServerSet& servers,
 
 Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
     ChangeDraft& draft, std::uint64_t outage_token, const proto::AcceptLossRequest& request) {
+  // A dry run fails too, because the irreversible override of the commit quorum follows it.
+  if (Result<void> enabled = check_enabled(draft, Feature::kFinalLossAcceptance, "accepting a loss");
+      !enabled) {
+    enabled.error().message +=
+        ". If most servers are lost, go back to the previous release, and accept the loss there";
+    return forward_error(enabled);
+  }
   const std::uint32_t starting_count = tracker_.count_starting_servers();
   if (!request.is_dry_run() &&
       (request.outage_token() != outage_token || starting_count > 0 || draft.has_row_edits())) {
@@ -169,11 +176,7 @@ Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
   }
   describe_plans(plans, reply);
   if (!request.is_dry_run()) {
-    if (const Result<void> allowed =
-            check_enabled(draft, Feature::kFinalLossAcceptance, "accepting a loss").and_then([&] {
-              return check_given_up(request, reply);
-            });
-        !allowed) {
+    if (const Result<void> allowed = check_given_up(request, reply); !allowed) {
       return forward_error(allowed);
     }
     spdlog::warn("an operator accepts the loss of copies of {} partitions", plans.size());
