@@ -204,8 +204,9 @@ void AttachedVolume::get_allocation(std::uint64_t offset_bytes, std::uint64_t si
                                     Callback<std::vector<AllocationExtent>> callback) {
   const ByteRange range{offset_bytes, size_bytes};
   if (accept_operation(Access::kRead, range, size_bytes_, callback)) {
-    allocation_.read_allocation(range, [this, callback = std::move(callback)](
+    allocation_.read_allocation(range, [this, interval_index = meter_.begin_request(), callback = std::move(callback)](
                                            Result<std::vector<AllocationExtent>> extents) mutable {
+      meter_.end_request(interval_index);
       complete_operation(Access::kRead, callback, std::move(extents));
     });
   }
