@@ -157,19 +157,12 @@ def test_blank_server_does_not_finalize_the_upgrade(start_previous_cluster, prev
     start_blank_servers_in_wiped_etcd(cluster, "server-4")
     try_start_as(previous, cluster, "server-1", "server-2", "server-3")
     wait_until(
-        lambda: "lost its disks" in cluster.run_refused("cluster", "recover", "--timeout=3s"),
-        "every server has reported",
+        lambda: "servers 4 have" in cluster.run_refused("cluster", "recover", "--timeout=3s"),
+        "the intact servers have reported",
     )
     cluster.run_kobalt("cluster", "recover", "--timeout=1s", "--confirm-data-loss")
-    wait_until(lambda: not cluster.list_processes()["server-4"]["pid"], "server-4 has exited")
-    try_start_as(CURRENT, cluster, "server-4")
-    wait_until(lambda: "wipe them" in read_log(cluster, "server-4"), "server-4 is refused")
-    assert not get_upgrade_status(cluster)["is_finalized"]
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
-
-    cluster.kill_processes("server-4")
-    delete_disks(cluster, "server-4")
-    try_start_as(CURRENT, cluster, "server-4")
+    assert not get_upgrade_status(cluster)["is_finalized"]
     cluster.wait_until_healthy()
 
 

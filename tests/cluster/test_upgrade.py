@@ -17,7 +17,7 @@ from dev_cluster import (
     wait_until,
 )
 from disk_steps import get_command_line, run_server
-from transfer_support import check_contents, write_volume
+from transfer_support import check_contents, import_contents, write_volume
 from verified_load import (
     VerifiedLoad,
     connect_nbd,
@@ -348,3 +348,26 @@ def test_sites_wait_for_finalization_and_keep_previous_gateway(start_previous_cl
         load = VerifiedLoad(uri)
         load.fill_volume()
         load.verify_volume()
+
+
+def test_majority_that_is_lost_before_finalization_is_given_up_by_the_previous_release(
+    start_previous_cluster, previous
+):
+    cluster = start_previous_cluster(servers=3, disks=1)
+    contents = os.urandom(MIB)
+    import_contents(cluster, "disk", contents)
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, "monitor-1", "server-1")
+    cluster.wait_until_healthy()
+    cluster.kill_processes("server-2", "server-3")
+    cluster.wait_for_problem("no commit quorum")
+    command = ("cluster", "accept-loss", "--confirm-data-loss")
+    assert "go back to the previous release" in cluster.run_refused(*command, "--give-up=2,3")
+    assert "no commit quorum" in str(cluster.get_status())
+
+    cluster.stop_processes("monitor-1", "server-1")
+    cluster.program = [previous]
+    cluster.try_start_processes("monitor-1", "server-1", "--timeout=2s")
+    cluster.wait_for_problem("no commit quorum")
+    cluster.run_kobalt(*command)
+    check_contents(cluster, "disk", contents)
