@@ -532,7 +532,9 @@ def test_repeated_detach_outlasts_an_upgrade_of_the_gateway(cluster, api, previo
     cluster.start_processes("gateway-1")
     # The development cluster's gateway has another socket directory.
     address = wait_until(
-        lambda: (address := cluster.query_json("volume", "info", "disk")["address"]) != uri and address,
+        lambda: (
+            (address := cluster.query_json("volume", "info", "disk")["address"]) != uri and address
+        ),
         "the gateway has resumed the volume",
     )
     write_range(wait_for_export(address), 0, NEW_BLOCK)

@@ -7,7 +7,13 @@ import time
 
 import pytest
 from dev_cluster import BLOCK_BYTES, MIB, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
-from transfer_support import check_contents, import_contents, start_transfer, wait_until_attached, write_volume
+from transfer_support import (
+    check_contents,
+    import_contents,
+    start_transfer,
+    wait_until_attached,
+    write_volume,
+)
 from verified_load import connect_nbd, write_range
 
 CONFIRMED_RECOVERY = ("cluster", "recover", "--timeout=5s", "--confirm-data-loss")

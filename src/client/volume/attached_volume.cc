@@ -204,11 +204,12 @@ void AttachedVolume::get_allocation(std::uint64_t offset_bytes, std::uint64_t si
                                     Callback<std::vector<AllocationExtent>> callback) {
   const ByteRange range{offset_bytes, size_bytes};
   if (accept_operation(Access::kRead, range, size_bytes_, callback)) {
-    allocation_.read_allocation(range, [this, interval_index = meter_.begin_request(), callback = std::move(callback)](
-                                           Result<std::vector<AllocationExtent>> extents) mutable {
-      meter_.end_request(interval_index);
-      complete_operation(Access::kRead, callback, std::move(extents));
-    });
+    allocation_.read_allocation(
+        range, [this, interval_index = meter_.begin_request(), callback = std::move(callback)](
+                   Result<std::vector<AllocationExtent>> extents) mutable {
+          meter_.end_request(interval_index);
+          complete_operation(Access::kRead, callback, std::move(extents));
+        });
   }
 }
 

@@ -141,7 +141,8 @@ ServerSet LossAcceptance::select_writable(const ServerSet& servers,
 Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
     ChangeDraft& draft, std::uint64_t outage_token, const proto::AcceptLossRequest& request) {
   // A dry run fails too, because the irreversible override of the commit quorum follows it.
-  if (Result<void> enabled = check_enabled(draft, Feature::kFinalLossAcceptance, "accepting a loss");
+  if (Result<void> enabled =
+          check_enabled(draft, Feature::kFinalLossAcceptance, "accepting a loss");
       !enabled) {
     enabled.error().message +=
         ". If most servers are lost, go back to the previous release, and accept the loss there";
