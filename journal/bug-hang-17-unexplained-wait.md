@@ -1,6 +1,6 @@
 # HANG-17: long waits with a quorum up
 
-Found by the fault harness and the simulator, before release 0.1.0. **Open.**
+Found by the fault harness and the simulator, before release 0.1.0. Unexplained, and seen only with programs of 0.1.0, which are now refused.
 
 | Symptom | State |
 |---|---|
