@@ -43,6 +43,7 @@ elif (($# == 0)); then
   spec/check_archive_proof.sh
   spec/check_commit_sets.sh
   spec/check_row_recovery.sh
+  spec/check_current_replicas.sh
   spec/check_socket_paths.sh
   grep '^[0-9]' spec/scenarios.txt | xargs -L 1 -P "$(get_job_count)" spec/check.sh
 else

@@ -72,7 +72,7 @@ inline finish_update() {
   CLIENT.write_floor = 0
 }
 
-/* R5: replies of different epochs never add up. R8: a change of the map ends currency. */
+/* R5: replies of different epochs never add up. R8: a replica stays current unless it restarts. */
 inline install_next_map() {
   CLIENT.epoch++;
   if
@@ -85,8 +85,7 @@ inline install_next_map() {
      CLIENT.update_acks = (HAS_DEFECT(r5_mix_epochs) -> CLIENT.update_acks : 0)
   :: else
   fi;
-  CLIENT.current =
-      (maps[CLIENT.epoch].restarted == 0 -> 0 : CLIENT.current & ~maps[CLIENT.epoch].restarted)
+  CLIENT.current = CLIENT.current & MEMBERS(CLIENT.epoch) & ~maps[CLIENT.epoch].restarted
 }
 
 /* A version of a later generation fences the client (R3), so the reply is of no use. */

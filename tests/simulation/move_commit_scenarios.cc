@@ -104,6 +104,30 @@ void read_from_stale_target_after_commit(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// The survivors stay current across the begin and the commit of a rebuild (rule R8).
+void read_from_one_survivor_after_rebuild(Scheduler& scheduler) {
+  Parameters parameters = generate_one_partition_parameters(scheduler, 4);
+  parameters.monitor.lease_duration = 3s;
+  Simulation simulation(scheduler, parameters);
+  establish_current_replicas(simulation);
+  const auto [lost, survivor, other_survivor] = shuffle_replicas(simulation);
+  lost->crash_process();
+  wait_until_replaced(simulation, *lost);
+  scheduler.run_for(1s);
+  // The refusal of the first read makes the client fetch the new map, and no quorum is left.
+  for (ServerNode& server : simulation.cluster.get_servers()) {
+    if (&server != survivor && &server != lost) {
+      server.set_paused(true);
+    }
+  }
+  const std::uint64_t success_count = simulation.workload.get_statistics().success_count;
+  enqueue_cover(simulation, OperationKind::kRead);
+  scheduler.run_for(1s);
+  require_condition(simulation.workload.get_statistics().success_count > success_count,
+                    "one survivor serves reads");
+  simulation.require_convergence();
+}
+
 void move_without_repair(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_move_parameters(scheduler, 4));
   simulation.workload.cover_volumes(OperationKind::kWrite);
@@ -202,6 +226,7 @@ void rebuild_from_recovering_source(Scheduler& scheduler) {
 std::vector<Scenario> list_move_commit_scenarios() {
   return {{"write_between_synchronization_and_commit", write_between_synchronization_and_commit},
           {"read_from_stale_target_after_commit", read_from_stale_target_after_commit},
+          {"read_from_one_survivor_after_rebuild", read_from_one_survivor_after_rebuild},
           {"move_without_repair", move_without_repair},
           {"move_with_reports_of_earlier_move", move_with_reports_of_earlier_move},
           {"wipe_synchronized_target", wipe_synchronized_target},

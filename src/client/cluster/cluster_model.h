@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/cluster/forwarding_policy.h"
+#include "client/cluster/member_history.h"
 #include "client/cluster/position_ledger.h"
 #include "client/cluster/server_health.h"
 #include "client/quorum/replica_set.h"
@@ -35,6 +36,7 @@ class ClusterModel {
   [[nodiscard]] bool have_members_changed(PartitionId partition_id, Epoch epoch) const {
     return epoch > get_epoch() || map_history_.get_member_change_epoch(partition_id) > epoch;
   }
+  [[nodiscard]] MemberHistory& get_member_history() { return member_history_; }
 
   /// The result is never invalidated.
   [[nodiscard]] ServerHealth& get_health(ServerId server_id) {
@@ -94,6 +96,7 @@ class ClusterModel {
   ClientTuning tuning_;
   std::uint64_t rank_seed_;
   MapHistory map_history_;
+  MemberHistory member_history_{map_history_};
   /// Indexed by server id.
   std::vector<std::unique_ptr<ServerHealth>> servers_;
   /// Indexed by server id. Empty if the client has no site.

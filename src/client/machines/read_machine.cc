@@ -21,6 +21,11 @@ constexpr std::uint32_t kMinDeepReadCount = 12;
 /// With this much pending work, a third as many reads are a deep queue.
 constexpr std::uint32_t kMinDeepWork = 32;
 
+/// Returns `members` without `excluded`, unless none would remain.
+MemberMask exclude_unless_all(MemberMask members, MemberMask excluded) {
+  return (members & ~excluded).any() ? members & ~excluded : members;
+}
+
 /// Returns whether the server is working through a long queue of this client's reads.
 bool is_deeply_queued(const ServerHealth& health, Duration wait_time, TimePoint now) {
   const std::uint32_t min_read_count =
@@ -88,6 +93,7 @@ ReadActions ReadMachine::handle_reply(RequestTag tag, ChunkFragment* fragment, T
   if (result_) {
     state_ = State::kResolved;
     record_latency(now);
+    record_completeness();
     return complete_when_acknowledged(now);
   }
   // The retry of a pending write replaces an unknown block, and so may the seal that follows an
@@ -136,9 +142,9 @@ ReadActions ReadMachine::start_attempt(TimePoint now) {
   ReadActions actions;
   if (chunks_.attachment.has_lease(now) && get_replica_set().get_size() > 0 && !is_provisional_) {
     CurrentReplicas& current = chunks_.current_replicas;
-    actions.check_currency = current.record_read(request_.chunk_index, get_replica_set());
+    actions.check_currency = current.record_read(request_.chunk_index, get_replica_set(), now);
     quorum_.set_sufficient_members(
-        current.get_readable_members(request_.chunk_index, request_.range) &
+        current.get_readable_members(request_.chunk_index, request_.range, get_replica_set()) &
         select_independent_clocks());
   }
   add_requests({}, {}, actions, now);
@@ -336,11 +342,8 @@ std::optional<ReadMachine::Requests> ReadMachine::plan_requests(MemberMask await
                     (!quorum_.has_data_reply() || quorum_.is_decisive(replied));
   Requests requests;
   const auto request_fastest = [&](MemberMask members) {
-    // Data from a member that still owes a write to the blocks would need a second request.
     if (needs_data && (members & quorum_.get_sufficient_members()).none()) {
-      const MemberMask complete = members & ~chunks_.current_replicas.get_trailing_members(
-                                                request_.chunk_index, request_.range);
-      members = complete.any() ? complete : members;
+      members = select_data_sources(members);
     }
     const MemberMask member = chunks_.cluster.select_fastest(get_replica_set(), members, now);
     (std::exchange(needs_data, false) ? requests.data : requests.versions) |= member;
@@ -353,7 +356,11 @@ std::optional<ReadMachine::Requests> ReadMachine::plan_requests(MemberMask await
     return std::nullopt;
   }
   while (!quorum_.is_decisive(counted)) {
-    counted |= request_fastest(sufficient.any() ? sufficient : unasked & ~counted);
+    // During a move, the members that stay count in both majorities.
+    const MemberMask moving =
+        get_replica_set().get_joining_members() | get_replica_set().get_leaving_members();
+    counted |= request_fastest(sufficient.any() ? sufficient
+                                                : exclude_unless_all(unasked & ~counted, moving));
   }
   if (needs_data) {
     const MemberMask sources = candidates & quorum_.get_eligible(ReadContent::kData);
@@ -363,6 +370,31 @@ std::optional<ReadMachine::Requests> ReadMachine::plan_requests(MemberMask await
     request_fastest((sources & replied).any() ? sources & replied : sources);
   }
   return requests;
+}
+
+// Data from a member that lacks the newest version of a block would need a second request.
+MemberMask ReadMachine::select_data_sources(MemberMask members) const {
+  const MemberMask trailing = chunks_.current_replicas.get_trailing_members(
+      request_.chunk_index, request_.range, get_replica_set());
+  return exclude_unless_all(
+      exclude_unless_all(members, trailing),
+      chunks_.cluster.get_member_history().select_incomplete(get_replica_set()));
+}
+
+void ReadMachine::record_completeness() {
+  if (quorum_.get_replied().count() < 2 || result_->extents.empty()) {
+    return;
+  }
+  const MemberMask outdated = quorum_.select_outdated(*result_);
+  // A write in flight explains the difference.
+  if (outdated.none() ||
+      (!chunks_.pending_writes.has_overlapping_write(request_.chunk_index, request_.range) &&
+       (outdated & chunks_.current_replicas.get_trailing_members(request_.chunk_index,
+                                                                 request_.range, get_replica_set()))
+           .none())) {
+    chunks_.cluster.get_member_history().record_replies(get_replica_set(), quorum_.get_replied(),
+                                                        outdated);
+  }
 }
 
 void ReadMachine::record_latency(TimePoint now) {

@@ -97,6 +97,9 @@ class ReadMachine {
   /// Returns the fewest requests to `candidates` that, with `awaited`, can decide the read.
   [[nodiscard]] std::optional<Requests> plan_requests(MemberMask awaited, MemberMask candidates,
                                                       TimePoint now) const;
+  [[nodiscard]] MemberMask select_data_sources(MemberMask members) const;
+  /// Tells the MemberHistory which members lacked a part of the result.
+  void record_completeness();
   void record_latency(TimePoint now);
   ReadActions complete_when_acknowledged(TimePoint now);
   /// Returns the members whose replies can show that the lease has ended while this clock stopped.

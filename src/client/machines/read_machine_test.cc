@@ -45,6 +45,39 @@ TEST_F(ReadMachineTest, WithoutLeaseReturnsHighestVersionOfQuorum) {
   EXPECT_EQ(read.take_result().extents.front().version, (Version{1, 2}));
 }
 
+TEST_F(ReadMachineTest, AsksAMemberThatLackedABlockOnlyForVersionsUntilItMatches) {
+  const ReadActions start = read.advance_state(now);
+  const MemberMask outdated = start.request_data;
+  send_reply(read, outdated, {1, 1});
+  ASSERT_EQ(send_reply(read, start.request_versions, {1, 2}).outcome, Outcome::kSucceeded);
+  for (int index = 0; index < MemberHistory::kRequiredMatchCount; ++index) {
+    ReadMachine next_read(chunks, {kCleanChunk, kRange});
+    const ReadActions actions = next_read.advance_state(now);
+    ASSERT_EQ(actions.request_versions, outdated);
+    send_reply(next_read, actions.request_data);
+    send_reply(next_read, actions.request_versions);
+  }
+  EXPECT_EQ(ReadMachine(chunks, {kCleanChunk, kRange}).advance_state(now).request_data, outdated);
+}
+
+TEST_F(ReadMachineTest, AsksNoNewReplicaForData) {
+  MapHistory& history = cluster.get_map_history();
+  ASSERT_TRUE(history.apply_delta(
+      {.epoch = 2,
+       .changed_servers = {{4, {.address = "new:1", .host = "new", .incarnation = 1}}},
+       .changed_rows = {{0, {.replicas = {1, 2, 3}, .target = {1, 2, 4}, .begin_epoch = 2}}}}));
+  // The survivors have pending work, so the new replica is the fastest.
+  for (std::uint32_t index = 0; index < 2; ++index) {
+    RequestRecord request;
+    get_health(index).add_request(request);
+  }
+  const ReadActions during_move = read.advance_state(now);
+  EXPECT_EQ(during_move.request_data | during_move.request_versions, 0b0011);
+
+  ASSERT_TRUE(history.apply_delta({.epoch = 3, .changed_rows = {{0, {.replicas = {1, 2, 4}}}}}));
+  EXPECT_EQ(ReadMachine(chunks, {kCleanChunk, kRange}).advance_state(now).request_versions, 0b100);
+}
+
 TEST_F(ReadMachineTest, OneCurrentReplicaSufficesOnlyUntilTheLeaseExpires) {
   make_replicas_current();
   EXPECT_EQ(send_reply(read, read.advance_state(now).request_data).outcome, Outcome::kSucceeded);

@@ -55,8 +55,10 @@ WriteActions WriteMachine::handle_reply(RequestTag tag, std::optional<ErrorCode>
     }
   }
   if (state_ != State::kReplicating) {
-    chunks_.current_replicas.record_trailing_reply(chunk_index_, get_extent().version,
-                                                   tag.member_index, !error_code);
+    if (!error_code) {
+      chunks_.current_replicas.record_trailing_acknowledgement(
+          chunk_index_, get_extent().version, get_replica_set().get_server_id(tag.member_index));
+    }
     // A busy member keeps applying backpressure until it gets the write again.
     if (error_code != ErrorCode::kOverloaded) {
       remove_from_backlogs(1U << tag.member_index, now);
@@ -311,6 +313,7 @@ void WriteMachine::set_delayed(bool is_delayed) {
 MemberMask WriteMachine::finish_write(TimePoint now) {
   if (state_ == State::kDelayed || state_ == State::kCompleted) {
     remove_from_backlogs(backlogged_, now);
+    chunks_.current_replicas.finish_write(chunk_index_, get_extent().version);
     return get_replica_set().get_all_members() & ~quorum_.get_acknowledged();
   }
   if (state_ != State::kAbandoned) {

@@ -45,6 +45,14 @@ std::optional<ChunkFragment> ReadQuorum::resolve_replies(BlockRange range,
   return resolve_read(fragments, range, content);
 }
 
+MemberMask ReadQuorum::select_outdated(const ChunkFragment& result) const {
+  MemberMask members;
+  for (const Reply& reply : replies_) {
+    members[reply.member_index] = !has_same_versions(reply.fragment, result);
+  }
+  return members;
+}
+
 MemberMask ReadQuorum::get_eligible(ReadContent content) const {
   const MemberMask satisfied = content == ReadContent::kData ? data_received_ : replied_;
   return replica_set_.get_all_members() & ~(pending_ | failed_ | satisfied);

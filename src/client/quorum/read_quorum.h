@@ -32,6 +32,9 @@ class ReadQuorum {
   [[nodiscard]] std::optional<ChunkFragment> resolve_replies(BlockRange range,
                                                              ReadContent content) const;
 
+  /// Returns the members whose replies have other versions than `result`.
+  [[nodiscard]] MemberMask select_outdated(const ChunkFragment& result) const;
+
   /// Returns the members from which a request for `content` could add information.
   [[nodiscard]] MemberMask get_eligible(ReadContent content) const;
   /// Returns whether every member has replied with all the data that it holds.

@@ -28,12 +28,6 @@ bool lacks_data(const BlockExtent& extent) {
   return extent.content == BlockContent::kOmittedData || extent.content == BlockContent::kUnknown;
 }
 
-bool has_same_versions(const ChunkFragment& left, const ChunkFragment& right) {
-  return std::ranges::equal(left.extents, right.extents, [](const auto& first, const auto& second) {
-    return first.range == second.range && first.version == second.version;
-  });
-}
-
 /// Returns a reply that is the whole result, which is the usual case and needs no copy, or null.
 const ChunkFragment* find_complete_reply(std::span<const ChunkFragment* const> replies,
                                          ReadContent content) {
@@ -66,6 +60,12 @@ BlockView select_newest(std::span<const BlockView> views) {
 }
 
 }  // namespace
+
+bool has_same_versions(const ChunkFragment& left, const ChunkFragment& right) {
+  return std::ranges::equal(left.extents, right.extents, [](const auto& first, const auto& second) {
+    return first.range == second.range && first.version == second.version;
+  });
+}
 
 std::optional<ChunkFragment> resolve_read(std::span<const ChunkFragment* const> replies,
                                           BlockRange range, ReadContent content) {

@@ -8,6 +8,8 @@
 
 namespace kobalt {
 
+[[nodiscard]] bool has_same_versions(const ChunkFragment& left, const ChunkFragment& right);
+
 enum class ReadContent : std::uint8_t { kData, kVersionsOnly };
 
 /// Rule R7: returns, for each block of `range`, the content with the highest effective version in

@@ -35,6 +35,14 @@ class ReplicaSet {
   [[nodiscard]] MemberMask get_all_members() const {
     return static_cast<unsigned>(replicas_ | target_);
   }
+  /// Returns the members that a move adds.
+  [[nodiscard]] MemberMask get_joining_members() const {
+    return static_cast<unsigned>(target_ & ~replicas_);
+  }
+  /// Returns the members that a move removes.
+  [[nodiscard]] MemberMask get_leaving_members() const {
+    return target_ == 0 ? 0 : static_cast<unsigned>(replicas_ & ~target_);
+  }
 
   /// Rule R5.
   [[nodiscard]] bool has_quorum(MemberMask members) const {
@@ -58,6 +66,10 @@ class ReplicaSet {
       members |= predicate(servers_[index]) ? 1U << index : 0;
     }
     return members;
+  }
+  /// The result is empty if the server is no member.
+  [[nodiscard]] MemberMask select_server(ServerId server_id) const {
+    return select_members([=](ServerId member_id) { return member_id == server_id; });
   }
 
  private:

@@ -41,8 +41,7 @@ class WriteQuorum {
     WriteQuorum next(replica_set);
     replica_set_.visit_members(acknowledged_,
                                [&](std::size_t /*member_index*/, ServerId holder_id) {
-                                 next.acknowledged_ |= next.replica_set_.select_members(
-                                     [&](ServerId server_id) { return server_id == holder_id; });
+                                 next.acknowledged_ |= replica_set.select_server(holder_id);
                                });
     return next;
   }
@@ -63,6 +62,8 @@ class WriteQuorum {
   [[nodiscard]] MemberMask get_idle() const {
     return replica_set_.get_all_members() & ~pending_ & ~acknowledged_;
   }
+  /// Returns the members that have refused the write only for its epoch, or as busy.
+  [[nodiscard]] MemberMask get_refusing() const { return refused_ | busy_; }
   [[nodiscard]] bool has_full_member() const { return full_.any(); }
   [[nodiscard]] bool has_epoch_refusal() const { return refused_.any(); }
   /// Returns whether a member was overloaded, or has waited in vain for forwarded data.

@@ -4,6 +4,7 @@
 
 #include "base/byte_range.h"
 #include "base/mutation.h"
+#include "base/random.h"
 
 namespace kobalt {
 namespace {
@@ -15,35 +16,52 @@ std::uint8_t to_bits(MemberMask members) { return static_cast<std::uint8_t>(memb
 void CurrentReplicas::Entry::disqualify_members(MemberMask members) {
   current_bits &= to_bits(~members);
   candidate_bits &= to_bits(~members);
+  // Without a current replica, every read needs a quorum.
+  backoff = current_bits == 0 ? 0 : backoff;
 }
 
-MemberMask CurrentReplicas::get_readable_members(ChunkIndex chunk_index, BlockRange range) {
-  const MemberMask members = get_entry(chunk_index).current_bits;
+MemberMask CurrentReplicas::get_readable_members(ChunkIndex chunk_index, BlockRange range,
+                                                 const ReplicaSet& replica_set) {
+  const MemberMask members(get_entry(chunk_index).current_bits);
   return is_mutated("r8_ignore_trailing_write")
              ? members
-             : members & ~get_trailing_members(chunk_index, range);
+             : members & ~get_trailing_members(chunk_index, range, replica_set);
 }
 
-MemberMask CurrentReplicas::get_trailing_members(ChunkIndex chunk_index, BlockRange range) const {
+MemberMask CurrentReplicas::get_trailing_members(ChunkIndex chunk_index, BlockRange range,
+                                                 const ReplicaSet& replica_set) const {
   MemberMask members;
   if (const auto position = trailing_writes_.find(chunk_index);
       position != trailing_writes_.end()) {
     for (const TrailingWrite& write : position->second) {
       if (has_overlap(write.range, range)) {
-        members.set(write.member_index);
+        members |= replica_set.select_server(write.server_id);
       }
     }
   }
   return members;
 }
 
-bool CurrentReplicas::record_read(ChunkIndex chunk_index, const ReplicaSet& replica_set) {
+bool CurrentReplicas::record_read(ChunkIndex chunk_index, const ReplicaSet& replica_set,
+                                  TimePoint now) {
   Entry& entry = get_entry(chunk_index);
-  if (entry.is_checking || replica_set.get_all_members() == entry.current_bits ||
-      --entry.reads_until_check > 0) {
+  const MemberMask current(entry.current_bits);
+  if (entry.is_checking != 0 || current == replica_set.get_all_members()) {
     return false;
   }
-  entry.is_checking = true;
+  // A member that a move adds is being filled, and a check asks no unresponsive one.
+  const MemberMask responsive = cluster_.select_responsive(replica_set, now);
+  if ((responsive & ~current & ~replica_set.get_joining_members()).none() ||
+      !replica_set.has_quorum(responsive)) {
+    return false;
+  }
+  // The hash keeps a periodic workload from skipping every read of one chunk.
+  const bool is_skipped =
+      entry.backoff > 0 && Random::mix_bits(++backoff_read_count_) % (1U << 2 * entry.backoff) != 0;
+  if (is_skipped || --entry.reads_until_check > 0) {
+    return false;
+  }
+  entry.is_checking = 1;
   return true;
 }
 
@@ -53,49 +71,50 @@ void CurrentReplicas::start_check(ChunkIndex chunk_index) {
 
 void CurrentReplicas::finish_check(ChunkIndex chunk_index, const DigestTally& tally) {
   Entry& entry = get_entry(chunk_index);
+  const ReplicaSet& replica_set = tally.get_replica_set();
   if (const std::optional<Digest> digest = tally.find_agreed_digest()) {
     const MemberMask holders =
         is_mutated("r8_trust_any_digest") ? tally.get_reporters() : tally.get_holders(*digest);
-    entry.current_bits |= to_bits(holders & MemberMask(entry.candidate_bits));
+    const std::uint8_t previous_bits = entry.current_bits;
+    entry.current_bits |= to_bits(translate_members(replica_set, holders)) & entry.candidate_bits;
+    const bool is_futile = previous_bits != 0 && entry.current_bits == previous_bits;
+    entry.backoff = is_futile ? std::min<std::uint8_t>(entry.backoff + 1, kMaxBackoff) : 0;
   }
   entry.candidate_bits = 0;
-  entry.is_checking = false;
-  entry.reads_until_check = tally.get_replica_set().get_all_members() == entry.current_bits
+  entry.is_checking = 0;
+  entry.reads_until_check = replica_set.get_all_members() == MemberMask(entry.current_bits)
                                 ? kReadsBeforeFirstCheck
                                 : kReadsBetweenChecks;
+  check_invariants(entry);
 }
 
 void CurrentReplicas::record_quorum(ChunkIndex chunk_index, const BlockExtent& write,
                                     const WriteQuorum& quorum) {
   const ReplicaSet& replica_set = quorum.get_replica_set();
-  if (have_members_changed(chunk_index, replica_set.get_epoch())) {
-    forget_chunk(chunk_index);
-    return;
+  MemberMask holders = quorum.get_acknowledged();
+  replica_set.visit_members((quorum.get_pending() | quorum.get_refusing()) & ~holders,
+                            [&](std::uint32_t member_index, ServerId server_id) {
+                              auto& writes = trailing_writes_[chunk_index];
+                              if (writes.size() < kMaxTrailingWriteCount) {
+                                writes.push_back({write.version.sequence, write.range, server_id});
+                                holders.set(member_index);
+                              }
+                            });
+  if (is_mutated("r8_ignore_missed_write")) {
+    holders |= quorum.get_idle();
   }
-  MemberMask missing = is_mutated("r8_ignore_missed_write") ? MemberMask() : quorum.get_idle();
-  replica_set.visit_members(
-      quorum.get_pending(), [&](std::uint32_t member_index, ServerId /*server_id*/) {
-        auto& writes = trailing_writes_[chunk_index];
-        if (writes.size() < kMaxTrailingWriteCount) {
-          writes.push_back({write.version.sequence, write.range, member_index});
-        } else {
-          missing.set(member_index);
-        }
-      });
-  if (missing.any()) {
-    disqualify_members(chunk_index, missing);
-  }
+  disqualify_members(chunk_index, ~translate_members(replica_set, holders));
 }
 
-void CurrentReplicas::record_trailing_reply(ChunkIndex chunk_index, Version version,
-                                            std::size_t member_index, bool is_acknowledged) {
+void CurrentReplicas::record_trailing_acknowledgement(ChunkIndex chunk_index, Version version,
+                                                      ServerId server_id) {
   const auto position = trailing_writes_.find(chunk_index);
   if (position == trailing_writes_.end()) {
     return;
   }
   auto& writes = position->second;
   const auto write = std::ranges::find_if(writes, [&](const TrailingWrite& candidate) {
-    return candidate.sequence == version.sequence && candidate.member_index == member_index;
+    return candidate.sequence == version.sequence && candidate.server_id == server_id;
   });
   if (write == writes.end()) {
     return;
@@ -105,8 +124,25 @@ void CurrentReplicas::record_trailing_reply(ChunkIndex chunk_index, Version vers
   if (writes.empty()) {
     trailing_writes_.erase(position);
   }
-  if (!is_acknowledged && !is_mutated("r8_ignore_missed_write")) {
-    disqualify_members(chunk_index, MemberMask().set(member_index));
+}
+
+void CurrentReplicas::finish_write(ChunkIndex chunk_index, Version version) {
+  const auto position = trailing_writes_.find(chunk_index);
+  if (position == trailing_writes_.end()) {
+    return;
+  }
+  auto& writes = position->second;
+  const auto missed = std::ranges::partition(
+      writes, [&](const TrailingWrite& write) { return write.sequence != version.sequence; });
+  for (const TrailingWrite& write : missed) {
+    if (!is_mutated("r8_ignore_missed_write")) {
+      const ReplicaSet replica_set(cluster_.get_map(), locate_chunk(chunk_index));
+      disqualify_members(chunk_index, replica_set.select_server(write.server_id));
+    }
+  }
+  writes.erase(missed.begin(), missed.end());
+  if (writes.empty()) {
+    trailing_writes_.erase(position);
   }
 }
 
@@ -122,10 +158,20 @@ CurrentReplicas::Entry* CurrentReplicas::find_entry(ChunkIndex chunk_index) {
     return nullptr;
   }
   Page& page = *pages_[page_index];
-  if (page.epoch != cluster_.get_epoch()) {
-    update_page(page, page_index * kChunksPerPage);
+  const Epoch epoch = cluster_.get_epoch();
+  if (epoch < page.base_epoch || epoch - page.base_epoch > kMaxEpochOffset) {
+    for (ChunkIndex index = page_index * kChunksPerPage; Entry & entry : page.entries) {
+      translate_entry(entry, index++, page.base_epoch + entry.epoch_offset);
+      entry.epoch_offset = 0;
+    }
+    page.base_epoch = epoch;
   }
-  return &page.entries[chunk_index % kChunksPerPage];
+  Entry& entry = page.entries[chunk_index % kChunksPerPage];
+  if (const Epoch entry_epoch = page.base_epoch + entry.epoch_offset; entry_epoch != epoch) {
+    translate_entry(entry, chunk_index, entry_epoch);
+    entry.epoch_offset = epoch - page.base_epoch;
+  }
+  return &entry;
 }
 
 CurrentReplicas::Entry& CurrentReplicas::get_entry(ChunkIndex chunk_index) {
@@ -134,25 +180,36 @@ CurrentReplicas::Entry& CurrentReplicas::get_entry(ChunkIndex chunk_index) {
   }
   const ChunkIndex page_index = chunk_index / kChunksPerPage;
   pages_.resize(std::max<std::size_t>(pages_.size(), page_index + 1));
-  pages_[page_index] = std::make_unique<Page>(Page{.epoch = cluster_.get_epoch()});
+  pages_[page_index] = std::make_unique<Page>(Page{.base_epoch = cluster_.get_epoch()});
   return pages_[page_index]->entries[chunk_index % kChunksPerPage];
 }
 
-void CurrentReplicas::update_page(Page& page, ChunkIndex first_chunk) const {
-  for (ChunkIndex chunk_index = first_chunk; Entry & entry : page.entries) {
-    if (entry.get_tracked().any() && have_members_changed(chunk_index, page.epoch)) {
-      entry.disqualify_members(MemberMask().set());
-      entry.reads_until_check = kReadsBeforeFirstCheck;
-    }
-    ++chunk_index;
+void CurrentReplicas::translate_entry(Entry& entry, ChunkIndex chunk_index, Epoch epoch) const {
+  if (entry.current_bits == 0 && entry.candidate_bits == 0) {
+    return;
   }
-  page.epoch = cluster_.get_epoch();
+  const PartitionId partition_id = locate_chunk(chunk_index);
+  if (!cluster_.have_members_changed(partition_id, epoch)) {
+    return;
+  }
+  const MemberHistory& history = cluster_.get_member_history();
+  entry.current_bits = to_bits(history.translate_members(partition_id, epoch, entry.current_bits));
+  entry.candidate_bits =
+      to_bits(history.translate_members(partition_id, epoch, entry.candidate_bits));
+  entry.reads_until_check = entry.current_bits == 0 ? kReadsBeforeFirstCheck : kReadsBetweenChecks;
+  entry.backoff = 0;
+  check_invariants(entry);
 }
 
-bool CurrentReplicas::have_members_changed(ChunkIndex chunk_index, Epoch since_epoch) const {
-  const ClusterMap& map = cluster_.get_map();
-  return since_epoch != map.epoch && !is_mutated("r8_ignore_member_change") &&
-         cluster_.have_members_changed(map.locate_chunk(volume_id_, chunk_index), since_epoch);
+MemberMask CurrentReplicas::translate_members(const ReplicaSet& replica_set,
+                                              MemberMask members) const {
+  return cluster_.get_member_history().translate_members(replica_set.get_partition_id(),
+                                                         replica_set.get_epoch(), members);
+}
+
+void CurrentReplicas::check_invariants(const Entry& entry) {
+  KOBALT_CHECK(entry.is_checking != 0 || entry.reads_until_check > 0);
+  KOBALT_CHECK(entry.backoff == 0 || entry.current_bits != 0);
 }
 
 }  // namespace kobalt
