@@ -19,12 +19,39 @@ bool is_valid_row(const PartitionRow& row) {
          has_distinct_servers(row.target);
 }
 
+/// Adds the batch's records to `all_records`, and returns whether it is valid.
+bool decode_batch(ByteSpan bytes, Epoch epoch, std::size_t partition_count,
+                  ReplicaRecords& all_records) {
+  ByteReader reader(bytes);
+  const RowCoder row_coder = RowCoder::read_parameters(reader, epoch);
+  std::vector<std::pair<PartitionId, ReplicaRecord>> records(
+      reader.read_bounded_varint(std::min(partition_count, bytes.size())));
+  std::size_t previous_id = 0;
+  for (auto& [partition_id, record] : records) {
+    partition_id = previous_id += reader.read_bounded_varint(partition_count - 1 - previous_id);
+    const std::uint64_t age_and_flag = reader.read_bounded_varint(epoch << 1U | 1U);
+    record = {row_coder.read_row(reader), epoch - (age_and_flag >> 1U), (age_and_flag & 1U) != 0};
+  }
+  RowCoder::read_sections(reader, records.size(), [&](std::size_t index) -> PartitionRow& {
+    return records[index].second.row;
+  });
+  for (const auto& [partition_id, record] : records) {
+    reader.require_valid(is_valid_row(record.row));
+    all_records.insert_or_assign(all_records.end(), partition_id, record);
+  }
+  return reader.is_complete();
+}
+
 }  // namespace
 
 std::string encode_replica_records(const ReplicaRecords& records, Epoch epoch) {
   ServerId max_server_id = 0;
   for (const auto& [partition_id, record] : records) {
-    max_server_id = std::max(max_server_id, std::ranges::max(record.row.get_members()));
+    for (const ServerSet* servers : {&record.row.replicas, &record.row.target}) {
+      for (const ServerId server_id : *servers) {
+        max_server_id = std::max(max_server_id, server_id);
+      }
+    }
   }
   std::string bytes;
   StringWriter writer(bytes);
@@ -37,30 +64,26 @@ std::string encode_replica_records(const ReplicaRecords& records, Epoch epoch) {
     row_coder.write_row(writer, record.row);
   }
   row_coder.write_sections(writer);
-  return bytes;
+  std::string batch;
+  StringWriter batch_writer(batch);
+  batch_writer.write_varint(epoch);
+  batch_writer.write_string(bytes);
+  return batch;
 }
 
 Result<ReplicaRecords> decode_replica_records(std::string_view bytes, Epoch epoch,
                                               std::size_t partition_count) {
   ByteReader reader(to_byte_span(bytes));
-  const RowCoder row_coder = RowCoder::read_parameters(reader, epoch);
-  std::vector<std::pair<PartitionId, ReplicaRecord>> records(
-      reader.read_bounded_varint(partition_count));
-  std::size_t previous_id = 0;
-  for (auto& [partition_id, record] : records) {
-    partition_id = previous_id += reader.read_bounded_varint(partition_count - 1 - previous_id);
-    const std::uint64_t age_and_flag = reader.read_bounded_varint(epoch << 1U | 1U);
-    record = {row_coder.read_row(reader), epoch - (age_and_flag >> 1U), (age_and_flag & 1U) != 0};
-  }
-  RowCoder::read_sections(reader, records.size(), [&](std::size_t index) -> PartitionRow& {
-    return records[index].second.row;
-  });
-  if (!reader.is_complete() || !std::ranges::all_of(records, [](const auto& entry) {
-        return is_valid_row(entry.second.row);
-      })) {
+  ReplicaRecords records;
+  do {
+    const Epoch batch_epoch = reader.read_bounded_varint(epoch);
+    reader.require_valid(
+        decode_batch(reader.read_sized_bytes(), batch_epoch, partition_count, records));
+  } while (reader.get_remaining_bytes() > 0);
+  if (reader.has_failed()) {
     return make_error(ErrorCode::kCorrupted, "the stored rows of epoch={} are malformed", epoch);
   }
-  return ReplicaRecords(records.begin(), records.end());
+  return records;
 }
 
 }  // namespace kobalt

@@ -25,10 +25,11 @@ struct ReplicaRecord {
 
 using ReplicaRecords = absl::btree_map<PartitionId, ReplicaRecord>;
 
-/// Requires that no record is later than `epoch`.
+/// Returns a *batch*. Requires that no record is later than `epoch`.
 std::string encode_replica_records(const ReplicaRecords& records, Epoch epoch);
 
-/// Fails with kCorrupted on any malformed input.
+/// Decodes one or more concatenated batches, of which later ones replace the records of earlier
+/// ones. Fails with kCorrupted on any malformed input, and if a batch is later than `epoch`.
 Result<ReplicaRecords> decode_replica_records(std::string_view bytes, Epoch epoch,
                                               std::size_t partition_count);
 

@@ -47,11 +47,7 @@ std::vector<RowChange> PartitionTable::follow_map(RecoveryState recovery) {
       left.push_back(partition_id);
     }
   }
-  std::vector<PartitionId> remaining;
-  remaining.reserve(partitions_.size());
-  std::ranges::set_difference(partitions_, left, std::back_inserter(remaining));
-  partitions_.clear();
-  std::ranges::set_union(remaining, changed, std::back_inserter(partitions_));
+  update_partition_list(changed, left);
   row_store_.follow_map(all_changed);
   assignment_.assign_partitions(partitions_, view_.get_history().get_unconfirmed_count() == 0);
   std::vector<PartitionId> restarted = assignment_.take_changed_partitions();
@@ -78,6 +74,25 @@ std::vector<RowChange> PartitionTable::follow_map(RecoveryState recovery) {
   followed_epoch_ = view_.get_epoch();
   ++change_count_;
   return changes;
+}
+
+void PartitionTable::update_partition_list(std::span<const PartitionId> changed,
+                                           std::span<const PartitionId> left) {
+  if (!left.empty()) {
+    const auto first = std::ranges::lower_bound(partitions_, left.front());
+    const auto last = std::ranges::upper_bound(partitions_, left.back());
+    partitions_.erase(std::remove_if(first, last, [&](PartitionId id) { return !is_member_[id]; }),
+                      last);
+  }
+  std::vector<PartitionId> joined;
+  std::ranges::copy_if(changed, std::back_inserter(joined),
+                       [&](PartitionId id) { return !is_member_[id]; });
+  if (!joined.empty()) {
+    const auto first_index = std::ranges::lower_bound(partitions_, joined.front()) - partitions_.begin();
+    const auto middle = partitions_.insert(std::ranges::lower_bound(partitions_, joined.back()),
+                                           joined.begin(), joined.end());
+    std::inplace_merge(partitions_.begin() + first_index, middle, middle + std::ssize(joined));
+  }
 }
 
 std::vector<RowChange> PartitionTable::restart_partitions(

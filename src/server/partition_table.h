@@ -136,6 +136,9 @@ class PartitionTable {
            !row_store_.is_forked(partition_id) &&
            (view_.get_map().rows[partition_id].is_serving() || is_mutated("salvage_serves_early"));
   }
+  /// Both are sorted. `is_member_` is not yet set for the joined ones of `changed`.
+  void update_partition_list(std::span<const PartitionId> changed,
+                             std::span<const PartitionId> left);
   void reset_progress(PartitionId partition_id, RecoveryState recovery);
   void add_to_report(PartitionId partition_id, proto::PartitionReport& report) const;
   RowChange follow_row(PartitionId partition_id);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "base/units.h"
 
@@ -25,6 +24,7 @@ RowStore::RowStore(ServerId server_id, const ClusterView& view, DiskAssignment& 
       view_(view),
       assignment_(assignment),
       save_handler_(std::move(save_handler)),
+      records_(view.get_map().rows.size()),
       is_forked_(view.get_map().rows.size()) {}
 
 void RowStore::follow_map(std::span<const PartitionId> changed_partitions) {
@@ -78,11 +78,11 @@ void RowStore::merge_rows(const proto::StoredRows& rows) {
   }
   stored_rows_.set_first_epoch(std::max(stored_rows_.first_epoch(), rows.first_epoch()));
   for (const auto& [partition_id, record] : *records) {
-    ReplicaRecord& known = records_[partition_id];
+    const ReplicaRecord* known = records_.find_record(partition_id);
     // While this disk was absent, the server could not tell that its copy is forked.
-    if (record.epoch > known.epoch ||
-        (record.row.forced_epoch > known.row.forced_epoch && !known.is_divergent)) {
-      known = record;
+    if (known == nullptr || record.epoch > known->epoch ||
+        (record.row.forced_epoch > known->row.forced_epoch && !known->is_divergent)) {
+      records_.put_record(partition_id, record);
     }
   }
 }
@@ -107,7 +107,7 @@ bool RowStore::detect_lost_records() {
 
 bool RowStore::update_record(PartitionId partition_id) {
   const PartitionRow& row = view_.get_map().rows[partition_id];
-  const ReplicaRecord* previous = find_value(records_, partition_id);
+  const ReplicaRecord* previous = records_.find_record(partition_id);
   const bool is_member = row.has_member(server_id_);
   const bool was_member = previous != nullptr && previous->row.has_member(server_id_);
   // The monitors make a server a target only once they have deleted its earlier copy.
@@ -119,14 +119,15 @@ bool RowStore::update_record(PartitionId partition_id) {
     return false;
   }
   const bool is_divergent = !is_member && previous->row.forced_epoch != row.forced_epoch;
-  records_[partition_id] = {row, view_.get_epoch(), is_divergent};
+  records_.put_record(partition_id, {row, view_.get_epoch(), is_divergent});
   return true;
 }
 
 void RowStore::publish_records() {
   stored_rows_.set_epoch(view_.get_epoch());
-  stored_rows_.set_records(encode_replica_records(records_, view_.get_epoch()));
-  if (stored_rows_.records().size() > get_max_record_bytes(is_forked_.size())) {
+  const std::size_t max_size_bytes = get_max_record_bytes(is_forked_.size());
+  stored_rows_.set_records(records_.encode_records(view_.get_epoch(), max_size_bytes));
+  if (stored_rows_.records().size() > max_size_bytes) {
     // The server then confirms no row, like one that has lost its disks.
     stored_rows_.set_records(encode_replica_records({}, view_.get_epoch()));
     stored_rows_.set_first_epoch(view_.get_epoch());

@@ -5,9 +5,9 @@
 #include <span>
 
 #include "base/lifetime.h"
-#include "placement/replica_record.h"
 #include "server/cluster_view.h"
 #include "server/disk/disk_assignment.h"
+#include "server/replica_record_table.h"
 
 namespace kobalt {
 
@@ -56,7 +56,7 @@ class RowStore {
   const ClusterView& view_;
   DiskAssignment& assignment_;
   Task save_handler_;
-  ReplicaRecords records_;
+  ReplicaRecordTable records_;
   /// The encoding of `records_`.
   proto::StoredRows stored_rows_;
   /// This process has seen all disks at once, so the loss of a disk loses no record.

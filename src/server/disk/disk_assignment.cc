@@ -1,6 +1,7 @@
 #include "server/disk/disk_assignment.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/mutation.h"
 #include "server/disk/partition_bitmap.h"
@@ -78,15 +79,18 @@ void DiskAssignment::add_listed_copy(Disk& disk, PartitionId partition_id) {
 
 std::vector<DiskLoad> DiskAssignment::compute_loads(
     std::span<const PartitionId> member_partitions) const {
-  std::array<std::size_t, kMaxDiskCount + 1> counts{};
-  for (const PartitionId partition_id : member_partitions) {
-    ++counts[disk_indexes_[partition_id]];
+  // With one counter per disk, each increment would wait for the previous one.
+  std::array<std::array<std::uint32_t, 8>, kMaxDiskCount + 1> counts{};
+  for (std::size_t index = 0; index < member_partitions.size(); ++index) {
+    ++counts[disk_indexes_[member_partitions[index]]][index % counts.front().size()];
   }
   std::vector<DiskLoad> loads;
   for (const Disk* disk : disks_) {
     const DiskUsage usage = disk->get_store().get_usage();
-    loads.push_back(
-        {{usage.capacity_bytes, usage.used_bytes}, counts[disk->get_index()], disk->is_draining()});
+    const auto& disk_counts = counts[disk->get_index()];
+    loads.push_back({{usage.capacity_bytes, usage.used_bytes},
+                     std::reduce(disk_counts.begin(), disk_counts.end()),
+                     disk->is_draining()});
   }
   return loads;
 }
@@ -109,11 +113,14 @@ void DiskAssignment::assign_partitions(std::span<const PartitionId> member_parti
   const bool are_lost =
       std::ranges::any_of(disks_, has_unassigned_failure) && !is_mutated("r10_forget_disk_failure");
   resolve_outgoing_copies(member_partitions, are_lost);
-  std::vector<DiskLoad> loads = compute_loads(member_partitions);
+  std::vector<DiskLoad> loads;
   is_failure_assigned_ = is_list_complete;
   for (const PartitionId partition_id : member_partitions) {
     if (find_disk(partition_id) != nullptr) {
       continue;
+    }
+    if (loads.empty()) {
+      loads = compute_loads(member_partitions);
     }
     DiskLoad* best = nullptr;
     for (std::size_t index = 0; index < disks_.size() && !is_locked_[partition_id]; ++index) {
