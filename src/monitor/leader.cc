@@ -21,8 +21,8 @@ namespace {
 
 /// Servers process the list in one step.
 constexpr int kMaxDeletionsPerHeartbeat = 4096;
-/// The parts of a change that exceeds one epoch follow each other this many times faster.
-constexpr int kContinuationSpeedup = 10;
+/// A change that exceeds one epoch proceeds at this many rows per epoch interval.
+constexpr std::size_t kEditsPerEpochInterval = 10 * Reconfiguration::kMaxMoveEdits;
 
 }  // namespace
 
@@ -165,7 +165,7 @@ void Leader::edit_map(ChangeDraft& draft) {
   const bool includes_rebalances = now >= next_rebalance_time_;
   reconfiguration.advance_moves(includes_rebalances);
   if (reconfiguration.is_truncated()) {
-    const Duration delay = options_.epoch_interval / kContinuationSpeedup;
+    const Duration delay = options_.epoch_interval * reconfiguration.get_move_edit_count() / kEditsPerEpochInterval;
     pipeline_.expedite_epoch(delay);
     tick_timer_.start(std::min(delay, tick_interval_), [this] { handle_tick(); });
   } else if (includes_rebalances && draft.has_row_edits()) {

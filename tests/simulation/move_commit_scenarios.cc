@@ -101,6 +101,12 @@ void read_from_stale_target_after_commit(Scheduler& scheduler) {
     enqueue_cover(simulation, OperationKind::kRead);
   }
   simulation.workload.wait_until_idle();
+  // Now no read may succeed, whichever replica the client prefers.
+  for (const ServerId server_id : row.replicas) {
+    simulation.cluster.get_server(server_id).set_paused(true);
+  }
+  enqueue_cover(simulation, OperationKind::kRead);
+  require_stall(simulation, 500ms);
   simulation.require_convergence();
 }
 

@@ -74,7 +74,7 @@ MemberMask MemberHistory::translate_members(PartitionId partition_id, Epoch epoc
         translated.set(row->present_indexes[index]);
       }
     }
-    members = is_mutated("r8_keep_member_indexes") ? members : translated;
+    members = translated;
   }
   // A full map counts as a new incarnation of every server, which voids the rows from before it.
   return members &

@@ -29,6 +29,7 @@ Reconfiguration::Reconfiguration(ChangeDraft& draft, const ServerTracker& tracke
     is_lost_[server_id] = record.is_replaced() || record.disks().empty();
   }
   incoming_move_counts_.resize(is_lost_.size());
+  edit_counts_.resize(is_lost_.size());
 }
 
 void Reconfiguration::assign_empty_rows() {
@@ -335,7 +336,11 @@ void Reconfiguration::add_second_replicas(const std::vector<PartitionId>& partit
 void Reconfiguration::edit_row(PartitionId partition_id, PartitionRow row) {
   row.forced_epoch = map_.rows[partition_id].forced_epoch;
   draft_.put_row(partition_id, row);
-  ++move_edit_count_;
+  is_truncated_ |= ++move_edit_count_ == kMaxMoveEdits;
+  // A commit or a drop also concerns the members that leave.
+  for (const ServerId server_id : (row.is_moving() ? row : map_.rows[partition_id]).get_members()) {
+    is_truncated_ |= !is_lost_[server_id] && ++edit_counts_[server_id] == kMaxMoveEditsPerServer;
+  }
 }
 
 void Reconfiguration::count_incoming_moves(const ServerSet& replicas, const ServerSet& target) {

@@ -17,8 +17,10 @@ namespace kobalt {
 /// or on an absent disk that is not awaited. Every other move is a *rebalance*.
 class Reconfiguration {
  public:
-  /// Servers and clients serve nothing while they install an epoch, for about 0.3 us per row.
+  /// Servers and clients serve nothing while they install an epoch, for about 0.1 us per row.
   static constexpr std::size_t kMaxMoveEdits = 4096;
+  /// A server needs about 0.7 us more for each of its own rows.
+  static constexpr std::size_t kMaxMoveEditsPerServer = 1024;
 
   /// The references outlive this object.
   Reconfiguration(ChangeDraft& draft, const ServerTracker& tracker, const Assignment& assignment);
@@ -30,8 +32,9 @@ class Reconfiguration {
   /// `includes_rebalances` is set.
   void advance_moves(bool includes_rebalances);
 
-  /// Whether advance_moves stopped at kMaxMoveEdits, and left the rest to the next epoch.
-  [[nodiscard]] bool is_truncated() const { return move_edit_count_ == kMaxMoveEdits; }
+  /// Whether advance_moves stopped at a limit of edits, and left the rest to the next epoch.
+  [[nodiscard]] bool is_truncated() const { return is_truncated_; }
+  [[nodiscard]] std::size_t get_move_edit_count() const { return move_edit_count_; }
 
   /// If so, the plan must be computed again after the commit.
   [[nodiscard]] bool has_dropped_move() const { return has_dropped_move_; }
@@ -65,12 +68,14 @@ class Reconfiguration {
   const ServerTracker& tracker_;
   const Assignment& assignment_;
   Topology topology_;
-  /// Both are indexed by server id.
+  /// All three are indexed by server id.
   std::vector<bool> is_lost_;
   std::vector<std::uint32_t> incoming_move_counts_;
+  std::vector<std::uint32_t> edit_counts_;
   /// Retained copies that keep a move from beginning.
   absl::btree_set<ReplicaKey> blocking_copies_;
   std::size_t move_edit_count_ = 0;
+  bool is_truncated_ = false;
   bool has_dropped_move_ = false;
 };
 

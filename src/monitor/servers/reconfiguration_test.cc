@@ -268,29 +268,46 @@ TEST_F(ReconfigurationTest, StopStallsPartitionWithIncompleteCopy) {
   EXPECT_EQ(count_stalling_partitions(state.get_map(), tracker, {2, 5}), 0);
 }
 
-TEST_F(ReconfigurationTest, LargeRebuildIsSplitOverEpochs) {
-  constexpr std::uint32_t kPartitionCount = Reconfiguration::kMaxMoveEdits + 10;
-  state = load_state(encode_change(build_initial_snapshot(kPartitionCount))).value();
-  add_servers(6);
-  const auto run_large_epoch = [&](const ServerSet& planned_servers) {
-    assignment.assign(kPartitionCount, planned_servers);
-    return commit_edit([&](ChangeDraft& draft) {
-      Reconfiguration reconfiguration(draft, tracker, assignment);
-      reconfiguration.assign_empty_rows();
-      reconfiguration.advance_moves(true);
-      return reconfiguration.is_truncated();
-    });
-  };
-  const auto count_moves = [&] {
-    return std::ranges::count_if(state.get_map().rows, &PartitionRow::is_moving);
-  };
-  run_large_epoch({1, 2, 3});
-  add_volume();
-  replace_server(3);
-  EXPECT_TRUE(run_large_epoch({1, 2, 4}));
-  EXPECT_EQ(count_moves(), Reconfiguration::kMaxMoveEdits);
-  EXPECT_FALSE(run_large_epoch({1, 2, 4}));
-  EXPECT_EQ(count_moves(), kPartitionCount);
+class LargeRebuildTest : public ReconfigurationTest {
+ protected:
+  /// Spreads `max_edit_count` + 10 rows over `group_count` disjoint pairs of survivors, each with
+  /// its own new server. Requires that the rebuild begins in two epochs.
+  void check_split(std::size_t max_edit_count, ServerId group_count) {
+    const auto partition_count = static_cast<std::uint32_t>(max_edit_count + 10);
+    state = load_state(encode_change(build_initial_snapshot(partition_count))).value();
+    add_servers(3 + (3 * group_count));
+    const auto run_large_epoch = [&](bool includes_lost_server) {
+      assignment.clear();
+      for (PartitionId partition_id = 0; partition_id < partition_count; ++partition_id) {
+        const auto get_id = [&](int index) {
+          return static_cast<ServerId>(2 + (3 * (partition_id % group_count)) + index);
+        };
+        assignment.push_back({get_id(0), get_id(1), includes_lost_server ? ServerId{1} : get_id(2)});
+      }
+      return commit_edit([&](ChangeDraft& draft) {
+        Reconfiguration reconfiguration(draft, tracker, assignment);
+        reconfiguration.assign_empty_rows();
+        reconfiguration.advance_moves(true);
+        return reconfiguration.is_truncated();
+      });
+    };
+    const auto count_moves = [&] {
+      return std::ranges::count_if(state.get_map().rows, &PartitionRow::is_moving);
+    };
+    run_large_epoch(true);
+    add_volume();
+    replace_server(1);
+    EXPECT_TRUE(run_large_epoch(false));
+    EXPECT_EQ(count_moves(), max_edit_count);
+    EXPECT_FALSE(run_large_epoch(false));
+    EXPECT_EQ(count_moves(), partition_count);
+  }
+};
+
+TEST_F(LargeRebuildTest, IsSplitOverEpochs) { check_split(Reconfiguration::kMaxMoveEdits, 5); }
+
+TEST_F(LargeRebuildTest, EditsABoundedNumberOfEachServersRowsPerEpoch) {
+  check_split(Reconfiguration::kMaxMoveEditsPerServer, 1);
 }
 
 }  // namespace
