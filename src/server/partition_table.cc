@@ -149,6 +149,12 @@ RowChange PartitionTable::follow_row(PartitionId partition_id) {
   }
   RowChange change{partition_id, progress_[partition_id].select_sources(
                                      previous ? previous.mapped() : PartitionRow(), row)};
+  // No commit waits for a member that leaves, and each source may cost it a connection.
+  if (const PartitionProgress& progress = progress_[partition_id];
+      row.is_moving() && !row.target.contains(server_id_) && progress.is_complete() &&
+      !progress.has_outstanding_merge()) {
+    change.source_ids.clear();
+  }
   // A pinned move may have committed, after which only its target received writes.
   if (row.is_pinned || is_frozen(partition_id)) {
     change.source_ids = is_frozen(partition_id) ? MemberList() : row.get_members();

@@ -14,6 +14,16 @@ std::size_t get_max_incoming_moves(const ClusterMap& map) {
   return 32 + (map.rows.size() * kReplicaCount / map.servers.size() / 4);
 }
 
+/// The members of a move connect to each other, which takes seven TLS handshakes in a cluster that
+/// is too large to stay connected. The second term bounds the duration of a large expansion.
+std::size_t get_max_rebalance_begins(const ClusterMap& map, std::size_t waiting_count) {
+  constexpr std::size_t kMaxConnectedServers = 128;
+  constexpr std::size_t kWaitingCountDivisor = 32;
+  return map.servers.size() <= kMaxConnectedServers
+             ? waiting_count
+             : std::max(map.servers.size() / 2, waiting_count / kWaitingCountDivisor);
+}
+
 }  // namespace
 
 Reconfiguration::Reconfiguration(ChangeDraft& draft, const ServerTracker& tracker,
@@ -79,8 +89,10 @@ void Reconfiguration::advance_moves(bool includes_rebalances) {
     }
   }
   add_second_replicas(single_replica_rows);
+  const std::size_t max_edit_count =
+      move_edit_count_ + get_max_rebalance_begins(map_, rebalances.size());
   for (const PartitionId partition_id : rebalances) {
-    if (is_truncated()) {
+    if (is_truncated() || move_edit_count_ == max_edit_count) {
       break;
     }
     if (const ServerSet target = select_rebalance_target(partition_id);

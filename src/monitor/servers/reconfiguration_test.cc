@@ -304,6 +304,33 @@ class LargeRebuildTest : public ReconfigurationTest {
   }
 };
 
+TEST_F(ReconfigurationTest, LargeClusterBeginsOneRebalancePerTwoServersInAnEpoch) {
+  constexpr std::uint32_t kPartitionCount = 300;
+  constexpr ServerId kServerCount = 140;
+  state = load_state(encode_change(build_initial_snapshot(kPartitionCount))).value();
+  add_servers(kServerCount);
+  const auto run_large_epoch = [&] {
+    commit_edit([&](ChangeDraft& draft) {
+      Reconfiguration reconfiguration(draft, tracker, assignment);
+      reconfiguration.assign_empty_rows();
+      reconfiguration.advance_moves(true);
+      return reconfiguration.is_truncated();
+    });
+    return std::ranges::count_if(state.get_map().rows, &PartitionRow::is_moving);
+  };
+  assignment.assign(kPartitionCount, {1, 2, 3});
+  run_large_epoch();
+  add_volume();
+  for (ServerId server_id = 1; server_id <= 3; ++server_id) {
+    report_copy(server_id, CopyState::kComplete);
+  }
+  for (PartitionId partition_id = 0; partition_id < kPartitionCount; ++partition_id) {
+    assignment[partition_id] = {1, 2, static_cast<ServerId>(4 + (partition_id % 100))};
+  }
+  EXPECT_EQ(run_large_epoch(), kServerCount / 2);
+  EXPECT_EQ(run_large_epoch(), kServerCount);
+}
+
 TEST_F(LargeRebuildTest, IsSplitOverEpochs) { check_split(Reconfiguration::kMaxMoveEdits, 5); }
 
 TEST_F(LargeRebuildTest, EditsABoundedNumberOfEachServersRowsPerEpoch) {
