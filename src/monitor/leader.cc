@@ -21,8 +21,6 @@ namespace {
 
 /// Servers process the list in one step.
 constexpr int kMaxDeletionsPerHeartbeat = 4096;
-/// A change that exceeds one epoch proceeds at this many rows per epoch interval.
-constexpr std::size_t kEditsPerEpochInterval = 10 * Reconfiguration::kMaxMoveEdits;
 
 }  // namespace
 
@@ -164,11 +162,11 @@ void Leader::edit_map(ChangeDraft& draft) {
   const Duration now = tracker_.get_running_time();
   const bool includes_rebalances = now >= next_rebalance_time_;
   reconfiguration.advance_moves(includes_rebalances);
-  if (reconfiguration.is_truncated()) {
-    const Duration delay = options_.epoch_interval * reconfiguration.get_move_edit_count() / kEditsPerEpochInterval;
-    pipeline_.expedite_epoch(delay);
-    tick_timer_.start(std::min(delay, tick_interval_), [this] { handle_tick(); });
-  } else if (includes_rebalances && draft.has_row_edits()) {
+  if (const auto delay = reconfiguration.get_continuation_delay(options_.epoch_interval)) {
+    pipeline_.expedite_epoch(*delay);
+    tick_timer_.start(std::min(*delay, tick_interval_), [this] { handle_tick(); });
+  }
+  if (!reconfiguration.is_truncated() && includes_rebalances && draft.has_row_edits()) {
     next_rebalance_time_ = now + 2 * options_.epoch_interval;
   }
   has_uncommitted_drop_ = reconfiguration.has_dropped_move();

@@ -88,10 +88,11 @@ void PartitionTable::update_partition_list(std::span<const PartitionId> changed,
   std::ranges::copy_if(changed, std::back_inserter(joined),
                        [&](PartitionId id) { return !is_member_[id]; });
   if (!joined.empty()) {
-    const auto first_index = std::ranges::lower_bound(partitions_, joined.front()) - partitions_.begin();
-    const auto middle = partitions_.insert(std::ranges::lower_bound(partitions_, joined.back()),
-                                           joined.begin(), joined.end());
-    std::inplace_merge(partitions_.begin() + first_index, middle, middle + std::ssize(joined));
+    const auto first = std::ranges::lower_bound(partitions_, joined.front());
+    const auto last = std::ranges::lower_bound(partitions_, joined.back());
+    std::vector<PartitionId> merged(joined.size() + (last - first));
+    std::merge(first, last, joined.begin(), joined.end(), merged.begin());
+    partitions_.insert(partitions_.erase(first, last), merged.begin(), merged.end());
   }
 }
 

@@ -102,6 +102,16 @@ void Reconfiguration::advance_moves(bool includes_rebalances) {
   }
 }
 
+std::optional<Duration> Reconfiguration::get_continuation_delay(Duration epoch_interval) const {
+  constexpr std::size_t kMinLargeRebuildEdits = 256;
+  const Duration full_delay = epoch_interval / 10;
+  if (is_truncated_) {
+    return full_delay * static_cast<int>(move_edit_count_) / static_cast<int>(kMaxMoveEdits);
+  }
+  // A second failure stalls a partition until its rebuild commits, so the commits do not wait.
+  return rebuild_edit_count_ >= kMinLargeRebuildEdits ? std::optional(full_delay) : std::nullopt;
+}
+
 ServerSet Reconfiguration::get_survivors(PartitionId partition_id) const {
   ServerSet survivors;
   for (const ServerId server_id : map_.rows[partition_id].replicas) {
@@ -348,6 +358,7 @@ void Reconfiguration::add_second_replicas(const std::vector<PartitionId>& partit
 void Reconfiguration::edit_row(PartitionId partition_id, PartitionRow row) {
   row.forced_epoch = map_.rows[partition_id].forced_epoch;
   draft_.put_row(partition_id, row);
+  rebuild_edit_count_ += get_survivors(partition_id).size() < kReplicaCount ? 1 : 0;
   is_truncated_ |= ++move_edit_count_ == kMaxMoveEdits;
   // A commit or a drop also concerns the members that leave.
   for (const ServerId server_id : (row.is_moving() ? row : map_.rows[partition_id]).get_members()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,7 +35,8 @@ class Reconfiguration {
 
   /// Whether advance_moves stopped at a limit of edits, and left the rest to the next epoch.
   [[nodiscard]] bool is_truncated() const { return is_truncated_; }
-  [[nodiscard]] std::size_t get_move_edit_count() const { return move_edit_count_; }
+  /// Returns the time until the next epoch, if that should be shorter than `epoch_interval`.
+  [[nodiscard]] std::optional<Duration> get_continuation_delay(Duration epoch_interval) const;
 
   /// If so, the plan must be computed again after the commit.
   [[nodiscard]] bool has_dropped_move() const { return has_dropped_move_; }
@@ -75,6 +77,7 @@ class Reconfiguration {
   /// Retained copies that keep a move from beginning.
   absl::btree_set<ReplicaKey> blocking_copies_;
   std::size_t move_edit_count_ = 0;
+  std::size_t rebuild_edit_count_ = 0;
   bool is_truncated_ = false;
   bool has_dropped_move_ = false;
 };

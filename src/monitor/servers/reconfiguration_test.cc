@@ -276,18 +276,21 @@ class LargeRebuildTest : public ReconfigurationTest {
     const auto partition_count = static_cast<std::uint32_t>(max_edit_count + 10);
     state = load_state(encode_change(build_initial_snapshot(partition_count))).value();
     add_servers(3 + (3 * group_count));
+    std::optional<Duration> delay;
     const auto run_large_epoch = [&](bool includes_lost_server) {
       assignment.clear();
       for (PartitionId partition_id = 0; partition_id < partition_count; ++partition_id) {
         const auto get_id = [&](int index) {
           return static_cast<ServerId>(2 + (3 * (partition_id % group_count)) + index);
         };
-        assignment.push_back({get_id(0), get_id(1), includes_lost_server ? ServerId{1} : get_id(2)});
+        assignment.push_back(
+            {get_id(0), get_id(1), includes_lost_server ? ServerId{1} : get_id(2)});
       }
       return commit_edit([&](ChangeDraft& draft) {
         Reconfiguration reconfiguration(draft, tracker, assignment);
         reconfiguration.assign_empty_rows();
         reconfiguration.advance_moves(true);
+        delay = reconfiguration.get_continuation_delay(std::chrono::seconds(1));
         return reconfiguration.is_truncated();
       });
     };
@@ -299,8 +302,10 @@ class LargeRebuildTest : public ReconfigurationTest {
     replace_server(1);
     EXPECT_TRUE(run_large_epoch(false));
     EXPECT_EQ(count_moves(), max_edit_count);
+    EXPECT_EQ(delay, std::chrono::milliseconds(100 * max_edit_count / 4096));
     EXPECT_FALSE(run_large_epoch(false));
     EXPECT_EQ(count_moves(), partition_count);
+    EXPECT_EQ(delay, std::nullopt);
   }
 };
 
