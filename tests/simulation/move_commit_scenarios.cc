@@ -38,6 +38,27 @@ PartitionRow wait_until_moving(Simulation& simulation) {
   return row;
 }
 
+/// Requires that reads wait while only `stale` runs, whichever replica the client prefers.
+void require_no_read_from(Simulation& simulation, const ServerNode& stale) {
+  const auto set_others_paused = [&](bool is_paused) {
+    for (ServerNode& server : simulation.cluster.get_servers()) {
+      server.set_paused(is_paused && &server != &stale);
+    }
+  };
+  // The writes that `stale` has not answered fail.
+  simulation.environment.network.reset_connections(stale.get_host());
+  for (int round = 0; round < 12; ++round) {
+    for (int count = 0; count < 8; ++count) {
+      simulation.workload.cover_volumes(OperationKind::kRead);
+    }
+    simulation.scheduler.run_for(300ms);
+    set_others_paused(true);
+    enqueue_cover(simulation, OperationKind::kRead);
+    require_stall(simulation, 100ms);
+    set_others_paused(false);
+  }
+}
+
 void lose_writes(ServerNode& server) {
   for (const MethodId method_id : {kWriteBlocks, kRelayWrite, kAwaitWrite}) {
     server.set_loss_probability(method_id, 1);
@@ -101,12 +122,26 @@ void read_from_stale_target_after_commit(Scheduler& scheduler) {
     enqueue_cover(simulation, OperationKind::kRead);
   }
   simulation.workload.wait_until_idle();
-  // Now no read may succeed, whichever replica the client prefers.
-  for (const ServerId server_id : row.replicas) {
-    simulation.cluster.get_server(server_id).set_paused(true);
+  require_no_read_from(simulation, simulation.cluster.get_server(row.get_members().back()));
+  simulation.require_convergence();
+}
+
+/// Neither a comparison of digests nor the return of a chunk to a thread makes it current (rule
+/// R8).
+template <std::size_t kHelperThreadCount>
+void read_from_replica_that_missed_writes(Scheduler& scheduler) {
+  Parameters parameters = generate_move_parameters(scheduler, 3);
+  parameters.monitor.lease_duration = 3s;
+  parameters.helper_thread_count = kHelperThreadCount;
+  Simulation simulation(scheduler, parameters);
+  for (int round = 0; round < 8; ++round) {
+    establish_current_replicas(simulation);
   }
-  enqueue_cover(simulation, OperationKind::kRead);
-  require_stall(simulation, 500ms);
+  ServerNode& stale = *shuffle_replicas(simulation)[0];
+  lose_requests(simulation.cluster.get_servers(), kFetchBlocks.id);
+  lose_writes(stale);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  require_no_read_from(simulation, stale);
   simulation.require_convergence();
 }
 
@@ -233,6 +268,8 @@ std::vector<Scenario> list_move_commit_scenarios() {
   return {{"write_between_synchronization_and_commit", write_between_synchronization_and_commit},
           {"read_from_stale_target_after_commit", read_from_stale_target_after_commit},
           {"read_from_one_survivor_after_rebuild", read_from_one_survivor_after_rebuild},
+          {"read_from_replica_that_missed_writes", read_from_replica_that_missed_writes<0>},
+          {"read_on_helpers_after_missed_writes", read_from_replica_that_missed_writes<2>},
           {"move_without_repair", move_without_repair},
           {"move_with_reports_of_earlier_move", move_with_reports_of_earlier_move},
           {"wipe_synchronized_target", wipe_synchronized_target},
