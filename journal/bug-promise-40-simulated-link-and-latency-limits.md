@@ -1,7 +1,7 @@
 # PROMISE-40: few simulated runs miss a limit of throughput or latency (open)
 
 - **Found by** the simulator, in 1,000 seeds of each directed scenario at commit da618f9.
-- **Cause.** The first row is explained below. The others were not investigated.
+- **Cause.** The first and the last row are explained below. The second was not investigated.
 - **Test.** `test_scenario_keeps_its_limit`, an expected failure.
 
 | Scenario | Failed seeds | Example | Symptom |
@@ -24,3 +24,9 @@ during the forwarding trial. Two copies on the link gave a gain of 1.2 to 2.0, u
 | A member receives forwarded data if its round trip is short, even while it lags (chosen) | 0 of 400 | 0 of 200 |
 
 The first guess, a trial that is too short, was wrong.
+
+## An operation of 104 ms (open)
+
+The return to the earlier epoch takes about 1 ms in seed 7000062. That seed forwards every write, and the two replicas cannot reach
+each other, so each write waits 40 ms for its forwarded data before the client sends it directly. The slow operation changes part
+of a block, and waits for two such writes in turn. Only `ClientTuning::forwards_every_write` keeps forwarding after a failure.
