@@ -32,6 +32,12 @@ In `6/kill/4k`, an epoch of 4,096 rows held a server's loop for 4 to 13 ms, and 
 | The partition list was rebuilt, and the disks' loads were counted, about 0.5 ms | Only the changed range, and only if a partition needs a disk |
 | Work for each of 2,400 changed rows | At most 1,024 per server and epoch, at the same number of rows per second |
 
+More epochs cost the leader more: an epoch that commits moves took it 40 to 70 ms, much of that in two scans of all retained
+copies. The epochs of a large change now skip them.
+
+The longest I/O of `6/second-failure/4k`, 208 ms, is probably no timer. The second server dies while the last moves still wait for their commit,
+and those partitions have no quorum until then; such epochs were 100 ms apart. That is inferred from the timeline, and not traced.
+
 ## The expansion of 400 servers
 
 100 servers with 16,384 partitions on eight cores show the same stall. In the three seconds after the moves began, the threads

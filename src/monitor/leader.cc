@@ -91,7 +91,9 @@ void Leader::handle_commit() {
 void Leader::run_policies(ChangeDraft& draft) {
   draft.set_author(events_.make_cluster_author());
   lost_changes_.adopt_archive(draft, leases_);
-  if (!draft.has_edits()) {
+  // It visits every retained copy, which would delay the epochs of a large change.
+  if (!draft.has_edits() && tracker_.get_running_time() >= next_copy_scan_time_) {
+    next_copy_scan_time_ = tracker_.get_running_time() + tick_interval_ / 2;
     record_superseding_servers(draft, tracker_);
   }
   purge_expired_volumes(draft, leases_, get_trash_time());
@@ -170,7 +172,8 @@ void Leader::edit_map(ChangeDraft& draft) {
     next_rebalance_time_ = now + 2 * options_.epoch_interval;
   }
   has_uncommitted_drop_ = reconfiguration.has_dropped_move();
-  deletable_copies_ = reconfiguration.select_deletable_copies();
+  deletable_copies_ = reconfiguration.is_truncated() ? std::vector<ReplicaKey>()
+                                                     : reconfiguration.select_deletable_copies();
 }
 
 Result<std::string> Leader::handle_heartbeat(proto::HeartbeatRequest request,

@@ -147,6 +147,7 @@ class Leader {
   /// Readings of the tracker's running time.
   Duration position_time_{};
   Duration next_rebalance_time_{};
+  Duration next_copy_scan_time_{};
   Timer tick_timer_;
 };
 
