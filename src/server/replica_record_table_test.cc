@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
+#include "base/random.h"
 
 namespace kobalt {
 namespace {
@@ -15,8 +15,8 @@ class ReplicaRecordTableTest : public testing::Test {
   std::size_t run_epoch(std::size_t change_count, std::size_t max_size_bytes = SIZE_MAX) {
     ++epoch;
     for (std::size_t count = 0; count < change_count; ++count) {
-      const auto partition_id = static_cast<PartitionId>(random() % kPartitionCount);
-      const auto server_id = static_cast<ServerId>(3 + (random() % 100));
+      const auto partition_id = static_cast<PartitionId>(random.generate_below(kPartitionCount));
+      const auto server_id = static_cast<ServerId>(3 + random.generate_below(100));
       const ReplicaRecord record{{.replicas = {1, 2, server_id}}, epoch};
       table.put_record(partition_id, record);
       expected_records[partition_id] = record;
@@ -26,7 +26,7 @@ class ReplicaRecordTableTest : public testing::Test {
     return bytes.size();
   }
 
-  std::mt19937 random{std::random_device::result_type{1}};  // NOLINT(*-msc*)
+  Random random{1};
   Epoch epoch = 0;
   ReplicaRecordTable table{kPartitionCount};
   ReplicaRecords expected_records;
