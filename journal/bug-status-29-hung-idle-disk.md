@@ -8,5 +8,6 @@
 - **Fix:** A heartbeat gives the time since each disk last completed an operation. An idle disk is read every second. `ok-to-stop` counts on a
   server only once each of its used disks has completed one since the question, and waits up to 8 s for that. A server finishes its
   part of `wait --healthy` on the same condition.
-- **Cost:** Each command can take one second longer. Servers of 0.1.0 do not report the time, so their disks count as before.
+- **Cost:** Each command can take one second longer.
+- **Later:** On an overloaded machine the test failed once. By the code, a delayed heartbeat makes the last operation seem more recent, so `ok-to-stop` now allows 250 ms for that delay.
 - **Test:** `test_idle_disk_that_has_just_hung_is_not_counted`.

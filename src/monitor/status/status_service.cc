@@ -10,6 +10,8 @@
 namespace kobalt {
 namespace {
 
+/// A report that was delayed makes a disk's last operation seem more recent by that delay.
+constexpr Duration kMaxReportDelay = std::chrono::milliseconds(250);
 constexpr Duration kSampleInterval = std::chrono::seconds(1);
 /// Leaves time to add servers: moves stop at 85%, and new data is refused at 92%.
 constexpr std::uint64_t kSpaceAlarmPercent = 75;
@@ -179,7 +181,8 @@ ServerIdSet StatusService::find_impaired_servers(Duration request_time) const {
     const ServerView& view = sources_.tracker.get_view(server_id);
     if (std::ranges::any_of(view.get_disk_reports(), [&](const proto::DiskReport& disk) {
           const std::chrono::milliseconds silence(disk.silence_milliseconds());
-          return disk.partition_count() > 0 && view.contact_time - silence <= request_time;
+          return disk.partition_count() > 0 &&
+                 view.contact_time - kMaxReportDelay - silence <= request_time;
         })) {
       impaired_ids.insert(server_id);
     }
