@@ -9,6 +9,11 @@
 namespace kobalt {
 
 bool recover_cluster(Simulation& simulation, bool accepts_loss) {
+  const auto read_recovery_id = [&] {
+    const Result<ClusterState> state = load_state(simulation.cluster.get_etcd().read_log());
+    return state ? state->get_commits().history_id().recovery_id() : 0;
+  };
+  const auto initial_recovery_id = read_recovery_id();
   proto::RecoverClusterRequest request;
   Result<proto::RecoverClusterReply> reply;
   simulation.cluster.wait_until("the state in etcd is current", [&] {
@@ -19,7 +24,8 @@ bool recover_cluster(Simulation& simulation, bool accepts_loss) {
     }
     return reply && reply->refusal_reason().empty();
   });
-  return reply->was_recovered();
+  // A request that timed out may have recovered the state, so that its repetition finds it current.
+  return reply->was_recovered() || read_recovery_id() != initial_recovery_id;
 }
 
 proto::RecoverClusterReply confirm_recovery(Simulation& simulation, bool accepts_outdated_archive) {
