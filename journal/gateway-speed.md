@@ -60,3 +60,34 @@ A second volume on the same thread writes at 200 IOPS, one request at a time. It
 
 Both now [cost by the data](../docs/client.md#discards-block-status-and-clones) in their range. A gateway with 300 idle
 volumes uses 0.5% of a core (0.3–0.5).
+
+## Threads that take volumes
+
+In the main job on an idle machine, each of a gateway's eight threads was 30 to 45% busy, and the gateways took 40 µs per I/O, over half
+of it in the kernel. Each thread has its own connection to every server, so nearly every message had its own system call and wake-up.
+
+36 NBD guests on three gateways, closed loop for 2 s, with helpers disabled and the servers' loops bound to threads. One run each, with
+priority over compilers that kept all cores busy, so only the CPU times are dependable:
+
+| Threads | 4 KiB: thousand IOPS | Servers + gateways, µs | Mixed: thousand IOPS | Servers + gateways, µs |
+|---|---|---|---|---|
+| 8 | 201 | 24.4 + 23.2 | 51 | 131 + 89 |
+| 4 (chosen) | 260 | 18.7 + 14.7 | 64 | 102 + 61 |
+| 3 | 239 | 19.0 + 14.1 | 49 | 131 + 75 |
+| 2 | 275 | 19.9 + 12.1 | 62 | 111 + 59 |
+| 1 | 289 | 20.7 + 9.3 | 37 | 117 + 59 |
+
+One thread is cheapest, but collapsed in the open loop (p99 117 ms at 172,000 IOPS, against 14 to 22). Four keep a thread for each of
+four fast vhost-user volumes. The other threads remain as helpers, and a volume's bytes now count toward the rate that earns it one.
+
+Not built: moving a volume between threads by load. It would give each load its best count, but an attachment's state and its guest's
+connections would have to change loops without a commit.
+
+Wrong guess: a first profile showed each server under one core, which suggested a lock or a window. The daemons had merely lost their cores
+to the compilers.
+
+## Decrypting into the frame
+
+When a received piece lies within a large frame, the record layer decrypts it into that frame's buffer, which saves one copy. A prototype
+that did so for each record gained 11% at 1 MiB reads. Delivering each record separately would have changed the batch sizes from which
+`FrameStream` infers an overload, so only a piece that fits entirely takes this path. This variant's gain was not measured alone.

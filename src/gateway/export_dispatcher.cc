@@ -6,11 +6,19 @@
 #include "base/concurrent.h"
 
 namespace kobalt {
+namespace {
+
+/// Each thread has its own connection to every server, so fewer threads send larger batches. The
+/// others become helpers when one is saturated. See journal/gateway-speed.md.
+constexpr std::size_t kMinHomeThreadCount = 4;
+
+}  // namespace
 
 ExportDispatcher::ExportDispatcher(TaskPoster post_task, std::vector<GatewayWorker> workers)
     : post_task_(std::move(post_task)),
       workers_(std::move(workers)),
-      volume_counts_(workers_.size()) {}
+      volume_counts_(
+          std::max(std::min(workers_.size(), kMinHomeThreadCount), workers_.size() / 2)) {}
 
 void ExportDispatcher::run_operation(const ExportKey& key, Operation operation,
                                      Callback<proto::ExportInfo> callback) {

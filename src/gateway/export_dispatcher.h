@@ -61,7 +61,7 @@ class ExportDispatcher {
   std::vector<GatewayWorker> workers_;
   std::map<ExportKey, Assignment> assignments_;
   std::map<ExportKey, proto::ExportInfo> exports_;
-  /// The number of assignments of each worker.
+  /// The number of assignments of each worker that takes any.
   std::vector<std::size_t> volume_counts_;
   bool is_suspended_ = false;
 };

@@ -37,7 +37,9 @@ ChunkRouter::~ChunkRouter() {
 }
 
 void ChunkRouter::read_blocks(const ChunkRead& request, Callback<ChunkFragment>&& callback) {
-  if (bool has_moved = false; route_chunk(request.chunk_index, has_moved)) {
+  if (bool has_moved = false; route_chunk(
+          request.chunk_index,
+          request.content == ReadContent::kData ? request.range.block_count : 0, has_moved)) {
     submit_operation({.request = request, .read_callback = std::move(callback)}, has_moved);
   } else {
     driver_.read_blocks(request, std::move(callback));
@@ -46,7 +48,7 @@ void ChunkRouter::read_blocks(const ChunkRead& request, Callback<ChunkFragment>&
 
 void ChunkRouter::write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer&& data,
                                WritePurpose purpose, Callback<void>&& callback) {
-  if (bool has_moved = false; route_chunk(chunk_index, has_moved)) {
+  if (bool has_moved = false; route_chunk(chunk_index, data.size() / kBlockBytes, has_moved)) {
     submit_operation({.kind = Kind::kWrite,
                       .request = {chunk_index, range},
                       .callback = std::move(callback),
@@ -92,11 +94,11 @@ bool ChunkRouter::has_write_below(LayerId layer_id) const {
 
 // Ownership.
 
-bool ChunkRouter::route_chunk(ChunkIndex chunk_index, bool& has_moved) {
+bool ChunkRouter::route_chunk(ChunkIndex chunk_index, std::size_t block_count, bool& has_moved) {
   if (host_ == nullptr || chunks_.attachment.is_fenced) {
     return false;
   }
-  ++operation_count_;
+  operation_count_ += 1 + block_count / SpreadPolicy::kBlocksPerOperation;
   if (const TimePoint now = driver_.get_loop().get_time();
       now >= update_time_ + SpreadPolicy::kInterval) {
     update_policy(now);

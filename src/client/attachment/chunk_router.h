@@ -70,7 +70,7 @@ class ChunkRouter {
   };
 
   /// Moves the chunk if that is due and possible. Returns whether another thread owns it.
-  bool route_chunk(ChunkIndex chunk_index, bool& has_moved);
+  bool route_chunk(ChunkIndex chunk_index, std::size_t block_count, bool& has_moved);
   void update_policy(TimePoint now);
   [[nodiscard]] std::size_t get_owner(ChunkIndex chunk_index) const;
   void set_owner(ChunkIndex chunk_index, std::size_t member_index);

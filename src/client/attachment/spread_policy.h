@@ -27,6 +27,8 @@ class SpreadPolicy {
   static constexpr std::size_t kMaxHelperCount = 4;
   /// A volume with fewer operations per second gets no helper.
   static constexpr double kMinOperationRate = 5000;
+  /// Each such number of transferred blocks counts as one more operation.
+  static constexpr std::size_t kBlocksPerOperation = 4;
 
   /// `home_index` is the volume's own thread. `seed` makes volumes prefer different helpers.
   SpreadPolicy(std::size_t home_index, SpreadMode mode, std::size_t seed)
