@@ -16,6 +16,9 @@ class StreamHandler {
 
   /// `bytes` is valid only during the call.
   virtual void handle_bytes(ByteSpan bytes) = 0;
+  /// Returns the memory to which the handler would copy the next bytes, if it knows that already.
+  /// The stream may produce them there, and pass that memory to handle_bytes.
+  virtual Buffer get_receive_space() { return {}; }
   /// The connection failed or the peer closed it. No event follows.
   virtual void handle_close(const Error& error) = 0;
   /// The send queue became empty.

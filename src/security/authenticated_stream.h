@@ -66,6 +66,9 @@ class AuthenticatedStream final : public Stream, private StreamHandler {
   };
 
   void handle_bytes(ByteSpan bytes) override;
+  Buffer get_receive_space() override {
+    return state_ == State::kAuthenticated ? handler_->get_receive_space() : Buffer();
+  }
   void handle_close(const Error& error) override { close_with_error(error); }
   void handle_drain() override;
 

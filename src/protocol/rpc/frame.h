@@ -72,7 +72,9 @@ EncodedFrameHeader encode_frame_header(const FrameHeader& header, const Message&
 inline bool fill_from_input(std::span<std::byte> destination, std::size_t& filled_bytes,
                             ByteSpan& input) {
   const std::size_t size_bytes = std::min(input.size(), destination.size() - filled_bytes);
-  std::copy_n(input.data(), size_bytes, destination.data() + filled_bytes);
+  if (input.data() != destination.data() + filled_bytes) {
+    std::copy_n(input.data(), size_bytes, destination.data() + filled_bytes);
+  }
   input = input.subspan(size_bytes);
   filled_bytes += size_bytes;
   return filled_bytes == destination.size();
@@ -85,6 +87,13 @@ class FrameDecoder {
   /// Consumes bytes from the front of `input`. Returns true after storing a complete frame in
   /// `frame`, or false when `input` is exhausted. The decoder is unusable after an error.
   Result<bool> decode_frame(ByteSpan& input, Frame& frame);
+
+  /// Returns the allocated and unfilled part of the present frame's data.
+  [[nodiscard]] Buffer get_receive_space() const {
+    return data_.buffer.empty()
+               ? Buffer()
+               : data_.buffer.slice(data_.filled_bytes, data_.buffer.size() - data_.filled_bytes);
+  }
 
   [[nodiscard]] bool has_partial_frame() const { return header_filled_bytes_ > 0; }
   /// Returns nothing unless the present frame's header is complete.

@@ -59,6 +59,10 @@ class FrameStream final : private StreamHandler {
   enum class State : std::uint8_t { kAwaitingHandshake, kEstablished, kFailed };
 
   void handle_bytes(ByteSpan bytes) override;
+  Buffer get_receive_space() override {
+    return backlog_.empty() && !is_paused_ && is_established() ? decoder_.get_receive_space()
+                                                               : Buffer();
+  }
   void handle_close(const Error& error) override;
   void handle_drain() override { handler_->handle_drain(); }
 

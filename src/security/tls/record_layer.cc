@@ -86,8 +86,9 @@ Buffer RecordLayer::encrypt_final_alert() {
   return output;
 }
 
-Buffer RecordLayer::decrypt_records(ByteSpan input) {
-  const Buffer output = Buffer::allocate(partial_bytes_ + input.size());
+Buffer RecordLayer::decrypt_records(ByteSpan input, Buffer space) {
+  const std::size_t max_bytes = partial_bytes_ + input.size();
+  const Buffer output = space.size() >= max_bytes ? std::move(space) : Buffer::allocate(max_bytes);
   std::size_t output_bytes = 0;
   while (!input.empty() && !close_reason_) {
     if (const ByteSpan record = take_record(input); !record.empty()) {

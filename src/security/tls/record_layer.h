@@ -39,8 +39,9 @@ class RecordLayer {
   Buffer encrypt_records(SendQueue& plaintext, std::size_t max_bytes);
 
   /// Returns the application data of the records that the untrusted `input` completes, up to the
-  /// first alert or invalid record. All input after that is ignored.
-  Buffer decrypt_records(ByteSpan input);
+  /// first alert or invalid record. All input after that is ignored. The result is a prefix of
+  /// `space` if all of it fits there; the rest of `space` is then undefined.
+  Buffer decrypt_records(ByteSpan input, Buffer space = {});
   /// Set once an alert or an invalid record has ended the input.
   [[nodiscard]] const std::optional<Error>& get_close_reason() const { return close_reason_; }
 

@@ -151,6 +151,17 @@ TEST_P(RecordLayerTest, DeliversNoAlteredRepeatedOrReorderedRecord) {
   }
 }
 
+TEST_P(RecordLayerTest, DecryptsIntoTheGivenSpaceOnlyIfTheInputFits) {
+  const std::string text = generate_text(40'000);
+  for (const bool does_fit : {true, false}) {
+    const std::string ciphertext = encrypt_with_openssl(text);
+    const Buffer space = Buffer::allocate(does_fit ? ciphertext.size() : text.size());
+    const Buffer output = records->decrypt_records(to_byte_span(ciphertext), space);
+    EXPECT_EQ(to_string_view(output.get_span()), text);
+    EXPECT_EQ(output.data() == space.data(), does_fit);
+  }
+}
+
 TEST_P(RecordLayerTest, DeliversTheDataBeforeCloseNotify) {
   std::string ciphertext = encrypt_with_openssl("last");
   SSL_shutdown(peer.get_connection());

@@ -57,7 +57,7 @@ void TlsStream::handle_bytes(ByteSpan bytes) {
     }
     return;
   }
-  const Buffer plaintext = records_->decrypt_records(bytes);
+  const Buffer plaintext = records_->decrypt_records(bytes, handler_->get_receive_space());
   if (const std::optional<Error>& reason = records_->get_close_reason()) {
     loop_.defer_task(lifetime_.guard([this, error = *reason] { handle_close(error); }));
   }
