@@ -96,7 +96,7 @@ bool warn_if_altered(Session& session, const std::string& name) {
   const bool is_altered = snapshot != nullptr && snapshot->is_altered();
   if (is_altered) {
     session.get_front_end().show_warning(
-        fmt::format("an accepted loss may have altered snapshot {} since it was taken", name));
+        fmt::format("a loss or a repair may have altered snapshot {} since it was taken", name));
   }
   return is_altered;
 }

@@ -101,10 +101,7 @@ void Leader::run_policies(ChangeDraft& draft) {
   for (const auto& [server_id, entry] : state_.get_map().servers) {
     save_deletions(draft, tracker_, server_id);
   }
-  if (const std::uint64_t hash = hash_content_findings(state_, tracker_);
-      std::exchange(findings_hash_, hash) != hash) {
-    draft.invalidate_content_ids();
-  }
+  content_findings_.record_alterations(draft, tracker_);
   if (releases_.advance_delay()) {
     finalize_upgrade(draft);
   }

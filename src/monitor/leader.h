@@ -27,6 +27,7 @@
 #include "monitor/space/space_meter.h"
 #include "monitor/state/log_replayer.h"
 #include "monitor/status/activity_table.h"
+#include "monitor/status/content_findings.h"
 #include "monitor/status/expiry_checks.h"
 #include "monitor/status/status_service.h"
 
@@ -140,7 +141,7 @@ class Leader {
   /// Sorted.
   std::vector<ReplicaKey> deletable_copies_;
   bool has_uncommitted_drop_ = false;
-  std::uint64_t findings_hash_ = 0;
+  ContentFindings content_findings_;
   std::uint64_t last_round_;
   /// Random, because terms recur after etcd is erased.
   std::uint64_t first_outage_token_;

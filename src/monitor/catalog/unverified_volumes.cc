@@ -64,6 +64,10 @@ void close_open_operations(proto::VolumeRecord& volume) {
 void accept_volume(ChangeDraft& draft, proto::VolumeRecord volume) {
   draft.log_action({"volume.accept", volume.name(), {}, volume.volume_id()});
   volume.clear_first_unverified_layer();
+  // A lost change may have deleted a snapshot, after which the servers merge later writes into it.
+  for (proto::SnapshotRecord& snapshot : *volume.mutable_snapshots()) {
+    snapshot.mutable_info()->set_is_altered(true);
+  }
   update_layer_map(volume, draft.allocate_revision());
   record_command(draft, volume, 0);
   draft.put_volume(std::move(volume));

@@ -1,7 +1,6 @@
 #include "monitor/status/scrub_status.h"
 
 #include <absl/container/btree_map.h>
-#include <absl/hash/hash.h>
 #include <fmt/ranges.h>
 
 #include <tuple>
@@ -101,19 +100,6 @@ proto::ScrubStatus build_scrub_status(const ClusterState& state, const ServerTra
     *status.add_findings() = std::move(finding);
   }
   return status;
-}
-
-std::uint64_t hash_content_findings(const ClusterState& state, const ServerTracker& tracker) {
-  std::uint64_t hash = 0;
-  for (const auto& [server_id, entry] : state.get_map().servers) {
-    for (const auto& finding : tracker.get_view(server_id).heartbeat.scrub().findings()) {
-      if (finding.kind() != proto::BlockFinding::NO_GOOD_COPY) {
-        hash += absl::HashOf(finding.kind(), finding.volume_id(), finding.offset_bytes(),
-                             finding.size_bytes());
-      }
-    }
-  }
-  return hash;
 }
 
 void add_scrub_problems(const ClusterState& state, const ServerTracker& tracker,

@@ -11,10 +11,6 @@ namespace kobalt {
 proto::ScrubStatus build_scrub_status(const ClusterState& state, const ServerTracker& tracker,
                                       std::uint64_t round);
 
-/// Returns a hash of the servers' findings after which a block may read differently, or 0 if there
-/// is none. It is comparable only within one process.
-std::uint64_t hash_content_findings(const ClusterState& state, const ServerTracker& tracker);
-
 /// Adds a problem for each range of a volume that a server has reported, and makes a cluster
 /// degraded if a guest cannot rely on one of them. Also sets the age of the last complete scrub.
 void add_scrub_problems(const ClusterState& state, const ServerTracker& tracker,
