@@ -57,3 +57,27 @@ The monitors keep the paths of a target's secrets and not the secrets, since the
 libcurl and zstd block, and volumes need an event loop. Each pack is therefore read, compressed, encrypted and uploaded by one thread, which
 posts its reads to the loop. A worker has at most 32 packs in memory, whatever its number of jobs. Most of a small backup's time is the wait for the holder's next lease
 renewal, which completes the snapshot; that is why a worker runs 32 jobs.
+
+## The independent test
+
+[DATA-110](bug-data-110-backup-on-altered-base.md) was the only wrong content. `tests/cluster/test_backup_faults.py` has it and these finds.
+
+| Trigger | Result | Fix |
+|---|---|---|
+| A worker is killed while it holds an unclean volume for a snapshot | The volume stayed attached to the dead process, and its job failed. | A job attaches under its own name, and the volume's next attempt or job detaches that holder. |
+| A worker resumes after a later job has replaced its snapshot | It deleted the later job's snapshot, so the next backup was full. | It deletes nothing unless its own snapshot exists. |
+| A job of several volumes fails at the second | The first volume's backup stayed listed. | The cleanup unlinks the job's backups. |
+| Such a job is repeated after another has replaced its snapshots | One `job_id` had two points in time. | A repetition unlinks the job's other backups. |
+| A template exceeds the target | Its packs stayed, because the cleanup collected only the clone's family. | The job keeps the origin's lock, and collects that family too. |
+| A clone's worker is killed, and the directory is full | No tombstone fitted, so no deletion freed space. | An empty tombstone |
+| A user's snapshot is named `kobalt-backup-monday` | `volume delete` deleted it. | Only the whole form of a job's name counts. |
+| A byte order mark, or keys in upper case | The secret files were refused. | Both are accepted. |
+
+From reading only: without a base, a backup sorts before those of a worker whose clock is ahead, and retention would have deleted it at once.
+
+Nothing was wrong after: a flatten followed by discards and a rollback; a reused name; deleting the base, the job's snapshot or the volume beside
+a running or paused job, which fails; a wiped etcd during a restore; a snapshot, export or import of an incomplete restore, which are
+refused; HTTPS. No secret was in the cluster's directory, with its logs and etcd, or in the output of `status`, `target list` and `log`.
+
+HANG-125 is open. A bucket that refuses every PUT takes no tombstone, so a pending backup cannot be aborted, and it stops its family's collection.
+Deleting `.begin` without the tombstone could lose a backup whose writer has just reported a success.

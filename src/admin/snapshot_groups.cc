@@ -79,7 +79,7 @@ Result<void> check_not_aborted(Session& session, const std::string& name,
 }  // namespace
 
 Result<void> create_snapshots(Session& session, const std::vector<std::string>& names,
-                              bool may_exist) {
+                              bool may_exist, const std::string& holder_name) {
   KOBALT_CHECK(!names.empty());
   if (names.size() == 1) {
     return may_exist ? ensure_snapshot(session, names.front())
@@ -111,7 +111,7 @@ Result<void> create_snapshots(Session& session, const std::vector<std::string>& 
   if (!group_id && group_id.error().code != ErrorCode::kNotFound) {
     return forward_error(group_id);
   }
-  VolumeAccess access(session);
+  VolumeAccess access(session, holder_name, {});
   Result<void> result;
   if (group_id.value_or(0) == 0) {
     result = created.and_then(

@@ -9,8 +9,8 @@ namespace kobalt {
 
 /// Creates all of the snapshots, at one point in time, or none, and waits until they are ready.
 /// `names` is not empty, and each is VOLUME@SNAPSHOT. With `may_exist` it also succeeds if one
-/// command has created them all.
+/// command has created them all. `holder_name` is as for VolumeAccess.
 Result<void> create_snapshots(Session& session, const std::vector<std::string>& names,
-                              bool may_exist);
+                              bool may_exist, const std::string& holder_name = "");
 
 }  // namespace kobalt

@@ -68,6 +68,17 @@ Result<void> begin_backup(const Repository& repository, const StoredBackup& back
              : check_not_condemned(repository, base->id);
 }
 
+/// Deletes the pin of backup `id`, and then releases the template, if `record` names one.
+Result<void> delete_pin(const Repository& repository, BackupId id, const std::string& record) {
+  const Result<BackupId> template_id = BackupId::parse_text(record);
+  if (!template_id) {
+    return {};
+  }
+  return repository.get_store()
+      .delete_object(get_pin_prefix(*template_id) + id.format_text())
+      .and_then([&] { return release_template(repository, *template_id); });
+}
+
 /// Writes the tombstone, and then deletes the begin record if `is_still_unused`.
 Result<void> unlink_if_unused(const Repository& repository, BackupId id,
                               absl::FunctionRef<Result<bool>()> is_still_unused) {
@@ -77,11 +88,20 @@ Result<void> unlink_if_unused(const Repository& repository, BackupId id,
   if (!begin) {
     return begin.error().code == ErrorCode::kNotFound ? Result<void>() : forward_error(begin);
   }
-  return store.put_object(get_record_key(id, Kind::kTombstone), to_byte_span(*begin))
-      .and_then(is_still_unused)
-      .and_then([&](bool is_unused) {
-        return is_unused ? store.delete_object(begin_key) : Result<void>();
-      });
+  const std::string tombstone_key = get_record_key(id, Kind::kTombstone);
+  Result<void> result = store.put_object(tombstone_key, to_byte_span(*begin));
+  // A full file system may have room for an empty tombstone, which does not name the pin.
+  const bool is_full = get_error_code(result) == ErrorCode::kNoSpace;
+  if (is_full) {
+    result = store.put_object(tombstone_key, {});
+  }
+  return result.and_then(is_still_unused).and_then([&](bool is_unused) {
+    if (!is_unused) {
+      return Result<void>();
+    }
+    return store.delete_object(begin_key).and_then(
+        [&] { return is_full ? delete_pin(repository, id, *begin) : Result<void>(); });
+  });
 }
 
 Result<void> delete_objects(ObjectStore& store, const std::vector<std::string>& keys) {
@@ -126,13 +146,9 @@ Result<void> delete_records(const Repository& repository, BackupId id, BackupRec
   if (!tombstone && tombstone.error().code != ErrorCode::kNotFound) {
     return forward_error(tombstone);
   }
-  Result<void> result = delete_objects(store, records.keys);
-  if (const auto template_id = tombstone.and_then(BackupId::parse_text); result && template_id) {
-    result = store.delete_object(get_pin_prefix(*template_id) + id.format_text()).and_then([&] {
-      return release_template(repository, *template_id);
-    });
-  }
-  return result.and_then([&] { return store.delete_object(tombstone_key); });
+  return delete_objects(store, records.keys)
+      .and_then([&] { return delete_pin(repository, id, tombstone.value_or("")); })
+      .and_then([&] { return store.delete_object(tombstone_key); });
 }
 
 Result<bool> collect_once(const Repository& repository, std::uint64_t family) {

@@ -10,6 +10,7 @@
 
 #include "backup/directory_store.h"
 #include "backup/s3_store.h"
+#include "backup/secret_file.h"
 #include "config/text_file.h"
 
 namespace kobalt {
@@ -30,7 +31,7 @@ std::string make_descriptor(const Secret& key) {
 }
 
 Result<Secret> read_key_file(const std::string& path) {
-  return read_text_file(path).and_then([&](std::string text) -> Result<Secret> {
+  return read_secret_file(path).and_then([&](std::string text) -> Result<Secret> {
     absl::StripAsciiWhitespace(&text);
     Secret key;
     if (text.size() != 2 * key.size() || !std::ranges::all_of(text, absl::ascii_isxdigit)) {

@@ -12,7 +12,7 @@
 #include <sstream>
 #include <thread>
 
-#include "config/text_file.h"
+#include "backup/secret_file.h"
 #include "security/openssl_pointer.h"
 
 namespace kobalt {
@@ -48,12 +48,13 @@ struct S3Response {
 };
 
 Result<S3Credentials> read_credentials(const std::string& path) {
-  return read_text_file(path).and_then([&](const std::string& text) -> Result<S3Credentials> {
+  return read_secret_file(path).and_then([&](const std::string& text) -> Result<S3Credentials> {
     try {
       std::istringstream stream(text);
-      PropertyTree profiles;
+      // As in the AWS tools, the case of the keys is ignored.
+      boost::property_tree::iptree profiles;
       boost::property_tree::read_ini(stream, profiles);
-      const PropertyTree& profile =
+      const auto& profile =
           profiles.size() == 1 ? profiles.front().second : profiles.get_child("default");
       return S3Credentials{profile.get<std::string>("aws_access_key_id"),
                            profile.get<std::string>("aws_secret_access_key"),

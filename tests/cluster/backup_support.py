@@ -1,7 +1,13 @@
 """What the tests of backups share."""
 
+import contextlib
+import fcntl
 import json
+import os
+import signal
 
+import pytest
+from dev_cluster import run_command
 from transfer_support import check_contents
 
 TARGET = "offsite"
@@ -55,3 +61,27 @@ def get_json_error(cluster, *arguments):
 def list_open_jobs(cluster):
     jobs = cluster.query_json("backup", "status")["jobs"]
     return [job for job in jobs if job["state"] != "failed"]
+
+
+@contextlib.contextmanager
+def block_reads(path):
+    """Yields a function that tells whether a process waits to open `path`."""
+    descriptor = os.open(path, os.O_RDWR)
+    # Unlike SIGIO, it is ignored by default.
+    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
+    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    try:
+        yield lambda: fcntl.fcntl(descriptor, fcntl.F_GETLEASE) != fcntl.F_WRLCK
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def mount_tmpfs(path, options):
+    path.mkdir()
+    if run_command("mount", "-t", "tmpfs", "-o", options, "tmpfs", path, check=False).returncode:
+        pytest.skip("needs the permission to mount")
+    try:
+        yield
+    finally:
+        run_command("umount", "--lazy", path)

@@ -1,15 +1,20 @@
 """Backup jobs outlast their workers and the monitors, and policies keep backups recent."""
 
 import contextlib
-import fcntl
-import os
 import random
 import signal
 import subprocess
 import urllib.request
 
 import pytest
-from backup_support import SMALL_CLUSTER, TARGET, BackupTarget, get_json_error, list_open_jobs
+from backup_support import (
+    SMALL_CLUSTER,
+    TARGET,
+    BackupTarget,
+    block_reads,
+    get_json_error,
+    list_open_jobs,
+)
 from dev_cluster import MIB, TIMEOUT_SECONDS, wait_until
 from transfer_support import check_contents, import_contents, write_volume
 
@@ -17,19 +22,6 @@ from transfer_support import check_contents, import_contents, write_volume
 @pytest.fixture
 def target(start_cluster, tmp_path):
     return BackupTarget(start_cluster(**SMALL_CLUSTER), tmp_path)
-
-
-@contextlib.contextmanager
-def block_reads(path):
-    """Yields a function that tells whether a process waits to open `path`."""
-    previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
-    descriptor = os.open(path, os.O_RDWR)
-    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-    try:
-        yield lambda: fcntl.fcntl(descriptor, fcntl.F_GETLEASE) != fcntl.F_WRLCK
-    finally:
-        os.close(descriptor)
-        signal.signal(signal.SIGIO, previous_handler)
 
 
 def create_backup_of(target, contents):

@@ -67,3 +67,12 @@ def test_wrong_bucket_and_credentials_are_named(start_cluster, minio, tmp_path):
     minio.credentials_path.write_text(minio.credentials_path.read_text().rstrip() + "x\n")
     assert get_json_error(cluster, *command, *options)["code"] == "permission_denied"
     assert not (tmp_path / "key").exists()
+
+
+def test_secret_files_may_have_a_byte_order_mark(start_cluster, minio, tmp_path):
+    target = BackupTarget(start_cluster(**SMALL_CLUSTER), tmp_path, *minio.list_target_options("a"))
+    for path in (minio.credentials_path, target.key_path):
+        text = path.read_text().replace("aws_access_key_id", "AWS_ACCESS_KEY_ID")
+        path.write_text(text, encoding="utf-8-sig", newline="\r\n")
+
+    assert target.list_backups() == []

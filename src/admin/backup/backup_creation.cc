@@ -1,14 +1,22 @@
 #include "admin/backup/backup_creation.h"
 
 #include <algorithm>
+#include <numeric>
+#include <ranges>
 
 #include "admin/backup/snapshot_uploader.h"
 #include "admin/snapshot_groups.h"
 #include "admin/snapshots.h"
+#include "backup/backup_bridge.h"
 #include "backup/backup_lifecycle.h"
+#include "backup/task_pipeline.h"
+#include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
 namespace {
+
+/// Begins the name under which a job attaches a detached volume to complete its snapshot.
+constexpr std::string_view kSnapshotHolderPrefix = "backup job ";
 
 VolumeReference get_reference(const proto::BackupJobVolume& volume) {
   return {volume.name(), volume.volume_id()};
@@ -20,9 +28,26 @@ std::string get_own_snapshot_name(const proto::BackupJob& job) {
   return get_backup_snapshot_prefix(job.target_name()) + format_job_id(job.job_id());
 }
 
+std::string get_snapshot_holder(const proto::BackupJob& job) {
+  return std::string(kSnapshotHolderPrefix) + format_job_id(job.job_id());
+}
+
+/// This job has the volume's lock, so the worker of a job that holds the volume has stopped.
+Result<void> detach_earlier_job(Session& session, const VolumeReference& reference) {
+  return session.fetch_volume(reference).and_then([&](const proto::VolumeInfo& volume) {
+    if (!volume.holder().starts_with(kSnapshotHolderPrefix)) {
+      return Result<void>();
+    }
+    proto::DetachVolumeRequest request;
+    request.set_volume_id(volume.volume_id());
+    request.set_generation(volume.generation());
+    return session.call_monitor(kDetachVolume, request).map(kIgnoreReply);
+  });
+}
+
 Result<void> take_snapshot(BackupAttempt& attempt) {
   const VolumeReference volume = get_reference(attempt.get_job().volumes(0));
-  return attempt.use_access("", [&](VolumeAccess& access) {
+  return attempt.use_access(get_snapshot_holder(attempt.get_job()), [&](VolumeAccess& access) {
     const Result<VolumeReference> created =
         create_snapshot(access, volume.select_snapshot(get_own_snapshot_name(attempt.get_job())));
     return get_error_code(created) == ErrorCode::kAlreadyExists ? wait_for_snapshots(access, volume)
@@ -39,13 +64,27 @@ Result<void> take_snapshot_group(Session& session, const proto::BackupJob& job) 
     }
     names.push_back(volume->name() + "@" + get_own_snapshot_name(job));
   }
-  return create_snapshots(session, names, /*may_exist=*/true);
+  return create_snapshots(session, names, /*may_exist=*/true, get_snapshot_holder(job));
+}
+
+Result<void> take_snapshots(BackupAttempt& attempt) {
+  const proto::BackupJob& job = attempt.get_job();
+  Result<void> result;
+  for (const proto::BackupJobVolume& member : job.volumes()) {
+    result = result.and_then(
+        [&] { return detach_earlier_job(attempt.get_session(), get_reference(member)); });
+  }
+  return result.and_then([&] {
+    return job.volumes_size() == 1 ? take_snapshot(attempt)
+                                   : take_snapshot_group(attempt.get_session(), job);
+  });
 }
 
 /// Unlinks the backups of the job's policy beyond its limit, and frees the space of these and of
 /// any that another job could not free.
 Result<void> apply_retention(const Repository& repository, const proto::BackupJob& job,
-                             std::uint64_t family) {
+                             BackupId created_id) {
+  const std::uint64_t family = created_id.family;
   const Result<BackupListing> listing = repository.list_records(family);
   if (!listing) {
     return forward_error(listing);
@@ -60,6 +99,8 @@ Result<void> apply_retention(const Repository& repository, const proto::BackupJo
     });
   }
   policy_ids.resize(policy_ids.size() - std::min<std::size_t>(policy_ids.size(), job.keep_count()));
+  // Without a base, it sorts before the backups of a worker whose clock is ahead.
+  std::erase(policy_ids, created_id);
   for (const BackupId id : policy_ids) {
     result = result.and_then([&] { return unlink_backup(repository, id); });
   }
@@ -87,13 +128,14 @@ Result<void> back_up_volume(BackupAttempt& attempt, VolumeAccess& access,
   created.set_snapshot_time(backup->manifest.unix_seconds() * 1000);
 
   Session& session = attempt.get_session();
+  warn_if_altered(session, *backup);
   const Result<void> replaced =
       takes_snapshots(job)
           ? delete_backup_snapshots(session, get_reference(member),
                                     get_backup_snapshot_prefix(job.target_name()), snapshot_name)
           : Result<void>();
   const Result<void> retained =
-      attempt.run_blocking([&] { return apply_retention(repository, job, backup->id.family); });
+      attempt.run_blocking([&] { return apply_retention(repository, job, backup->id); });
   return session.warn_after_commit("Backup " + created.backup_id(), replaced ? retained : replaced);
 }
 
@@ -105,6 +147,45 @@ Result<void> remove_pending_backups(const Repository& repository, std::uint64_t 
   });
 }
 
+/// Unlinks the backups that any attempt of the job has stored in `family`, except for `kept_id`.
+Result<void> unlink_job_backups(const Repository& repository, const proto::BackupJob& job,
+                                std::uint64_t family, const std::string& kept_id) {
+  std::vector<StoredBackup> backups;
+  Result<void> result = repository.list_records(family).and_then([&](const BackupListing& listing) {
+    return visit_backups(repository, listing, [&](Result<StoredBackup> backup) {
+      if (backup && backup->manifest.job_id() == job.job_id() && !backup->manifest.is_template() &&
+          backup->id.format_text() != kept_id) {
+        backups.push_back(std::move(*backup));
+      }
+    });
+  });
+  for (const StoredBackup& backup : std::views::reverse(backups)) {
+    // Without it, the next backup is merely larger.
+    std::ignore = write_bridge(repository, backup);
+    result = result.and_then([&] { return unlink_backup(repository, backup.id); });
+  }
+  return result;
+}
+
+/// Leaves only the backups of `outcome` listed under the id of a job with several volumes.
+Result<void> unlink_group_backups(BackupAttempt& attempt, const Repository& repository,
+                                  const proto::BackupJobOutcome& outcome) {
+  const proto::BackupJob& job = attempt.get_job();
+  const std::uint64_t cluster_id = attempt.get_session().get_config().cluster_id;
+  std::vector<int> indexes(job.volumes_size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  const auto unlink_member = [&](int index) {
+    const std::uint64_t family =
+        repository.derive_family(cluster_id, job.volumes(index).volume_id());
+    const std::string kept_id = outcome.backups().empty() ? "" : outcome.backups(index).backup_id();
+    return unlink_job_backups(repository, job, family, kept_id).map([] { return true; });
+  };
+  return attempt.run_blocking([&] {
+    return process_in_parallel(indexes, unlink_member,
+                               [](bool /*is_unlinked*/) { return Result<void>(); });
+  });
+}
+
 }  // namespace
 
 Result<void> run_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome& outcome) {
@@ -112,8 +193,7 @@ Result<void> run_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome
   const Result<Repository> repository = attempt.open_repository();
   Result<void> result = repository.map(kIgnoreReply);
   if (result && takes_snapshots(job)) {
-    result = job.volumes_size() == 1 ? take_snapshot(attempt)
-                                     : take_snapshot_group(attempt.get_session(), job);
+    result = take_snapshots(attempt);
   }
   for (const proto::BackupJobVolume& member : job.volumes()) {
     result = result.and_then([&] {
@@ -122,10 +202,16 @@ Result<void> run_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome
       });
     });
   }
+  // An earlier attempt may have stored snapshots that another job has deleted since.
+  if (result && job.volumes_size() > 1 && job.attempt() > 1) {
+    const Result<void> unlinked = attempt.begin_cleanup().and_then(
+        [&] { return unlink_group_backups(attempt, *repository, outcome); });
+    return attempt.get_session().warn_after_commit("The backup", unlinked);
+  }
   return result;
 }
 
-void clean_up_backup_creation(BackupAttempt& attempt, const proto::BackupJobOutcome& outcome) {
+void clean_up_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome& outcome) {
   if (!attempt.begin_cleanup()) {
     return;
   }
@@ -136,14 +222,26 @@ void clean_up_backup_creation(BackupAttempt& attempt, const proto::BackupJobOutc
     std::ignore = delete_backup_snapshots(session, get_reference(job.volumes(index)),
                                           get_own_snapshot_name(job));
   }
-  if (attempt.get_data_bytes() == 0 && job.attempt() == 1) {
+  if (attempt.get_data_bytes() == 0 && job.attempt() == 1 && outcome.backups().empty()) {
     return;
   }
-  std::ignore = attempt.open_repository().and_then([&](const Repository& repository) {
-    const std::uint64_t family = repository.derive_family(
-        session.get_config().cluster_id, job.volumes(outcome.backups_size()).volume_id());
-    return attempt.run_blocking([&] { return remove_pending_backups(repository, family); });
-  });
+  const Result<Repository> repository = attempt.open_repository();
+  if (!repository) {
+    return;
+  }
+  if (job.volumes_size() > 1 && unlink_group_backups(attempt, *repository, {})) {
+    outcome.clear_backups();
+  }
+  std::vector<VolumeId> volume_ids;
+  for (const proto::BackupJobVolume& member : job.volumes()) {
+    volume_ids.push_back(member.volume_id());
+  }
+  std::ranges::copy(attempt.get_locked_origin_ids(), std::back_inserter(volume_ids));
+  for (const VolumeId volume_id : volume_ids) {
+    const std::uint64_t family =
+        repository->derive_family(session.get_config().cluster_id, volume_id);
+    std::ignore = attempt.run_blocking([&] { return remove_pending_backups(*repository, family); });
+  }
 }
 
 }  // namespace kobalt

@@ -9,7 +9,7 @@ namespace kobalt {
 Result<void> run_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome& outcome);
 
 /// Deletes the snapshots of the volumes that a failed job has not backed up, and its remains on the
-/// target.
-void clean_up_backup_creation(BackupAttempt& attempt, const proto::BackupJobOutcome& outcome);
+/// target. Those include a group's complete backups, which it removes from `outcome`.
+void clean_up_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome& outcome);
 
 }  // namespace kobalt

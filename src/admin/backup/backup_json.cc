@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "admin/backup/snapshot_uploader.h"
 #include "admin/error_json.h"
 #include "admin/proto_json.h"
 
@@ -88,7 +89,8 @@ Json convert_to_json(const StoredBackup& backup) {
           {"size_bytes", manifest.size_bytes()},
           {"uploaded_bytes", manifest.uploaded_bytes()},
           {"job_id", format_job_id(manifest.job_id())},
-          {"policy", convert_optional_text(manifest.policy_name())}};
+          {"policy", convert_optional_text(manifest.policy_name())},
+          {"is_altered", is_altered(backup)}};
 }
 
 Json convert_backup_status(const proto::BackupReply& status) {

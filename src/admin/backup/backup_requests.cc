@@ -135,6 +135,10 @@ Result<void> delete_backup_snapshots(Session& session, const VolumeReference& vo
                                      const std::string& prefix, const std::string& kept_name) {
   return list_snapshots(session, volume).and_then([&](const proto::SnapshotList& list) {
     Result<void> result;
+    // A later job has replaced the kept snapshot, while this process was paused.
+    if (!kept_name.empty() && find_snapshot(list, kept_name) == nullptr) {
+      return result;
+    }
     for (const proto::SnapshotInfo& snapshot : list.snapshots()) {
       if (snapshot.name() == kept_name) {
         break;

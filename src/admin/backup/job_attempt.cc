@@ -68,7 +68,12 @@ Result<void> BackupAttempt::use_origin_lock(VolumeId origin_id,
     session_.run_loop_for(kProgressInterval);
     result = request_lock();
   }
-  result = result.and_then(work);
+  if (result) {
+    result = work();
+    if (!result && result.error().code != ErrorCode::kConflict) {
+      return result;
+    }
+  }
   locked_origin_ids_.pop_back();
   // Otherwise the other clones would wait for the next renewal.
   return result.and_then(request_lock);

@@ -31,7 +31,12 @@ class BackupAttempt {
                           absl::FunctionRef<Result<void>(VolumeAccess&)> work);
 
   /// Waits until no other job stores a backup of the origin, and keeps them from it during `work`.
+  /// After a failure that ends the attempt, the lock remains for the cleanup.
   Result<void> use_origin_lock(VolumeId origin_id, absl::FunctionRef<Result<void>()> work);
+
+  [[nodiscard]] const std::vector<VolumeId>& get_locked_origin_ids() const {
+    return locked_origin_ids_;
+  }
 
   /// Ends a cancellation for a few seconds. Fails if another attempt may have begun.
   Result<void> begin_cleanup();

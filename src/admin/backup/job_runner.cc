@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "admin/backup/backup_creation.h"
+#include "admin/backup/snapshot_uploader.h"
 #include "admin/backup/volume_streams.h"
 #include "backup/backup_bridge.h"
 #include "backup/backup_lifecycle.h"
@@ -43,6 +44,7 @@ Result<void> fill_volume(BackupAttempt& attempt, VolumeAccess& access,
   if (!backup) {
     return forward_error(backup);
   }
+  warn_if_altered(attempt.get_session(), *backup);
   return access.grow_volume(reference, volume, backup->manifest.size_bytes()).and_then([&] {
     return attempt.run_blocking(
         [&] { return download_content(*repository, *backup, make_volume_sink(attempt, volume)); });

@@ -26,6 +26,18 @@ bool includes_layers(const proto::VolumeInfo& whole, const proto::VolumeInfo& pa
 
 }  // namespace
 
+bool is_altered(const StoredBackup& backup) {
+  return backup.manifest.snapshot_fingerprint().ends_with(" true");
+}
+
+void warn_if_altered(Session& session, const StoredBackup& backup) {
+  if (is_altered(backup)) {
+    session.get_front_end().show_warning(fmt::format(
+        "a loss or a repair may have altered the snapshot in backup {} since it was taken",
+        backup.id.format_text()));
+  }
+}
+
 Result<StoredBackup> SnapshotUploader::store_backup(const VolumeReference& volume,
                                                     const std::string& snapshot_name) {
   return retry_on_conflict([&] {
@@ -96,7 +108,8 @@ Result<void> SnapshotUploader::consider_base(UploadPlan& plan, const proto::Snap
   }
   const auto try_snapshot = [&](const std::string& fingerprint, proto::BackupBridge bridge) {
     const auto snapshot = std::ranges::find(snapshots.snapshots(), fingerprint, get_fingerprint);
-    if (snapshot == snapshots.snapshots().end() || (snapshot->is_altered() && !is_same)) {
+    // A further loss would not change its fingerprint.
+    if (snapshot == snapshots.snapshots().end() || snapshot->is_altered()) {
       return false;
     }
     plan.base = *backup;
@@ -123,15 +136,35 @@ Result<StoredBackup> SnapshotUploader::execute_plan(UploadPlan plan) {
         [&](Volume& content, const proto::VolumeInfo& info) {
           return upload_changes(plan, content, info);
         });
+    result = result.and_then([&] { return check_unaltered(plan); });
   }
   return result.map([&] { return std::move(plan.result).value(); });
+}
+
+Result<void> SnapshotUploader::check_unaltered(const UploadPlan& plan) {
+  const proto::SnapshotList list =
+      list_snapshots(attempt_.get_session(), plan.volume).value_or(proto::SnapshotList());
+  const proto::SnapshotInfo* snapshot = find_snapshot(list, plan.snapshot.name());
+  if (snapshot == nullptr || snapshot->is_altered() == plan.snapshot.is_altered()) {
+    return {};
+  }
+  const BackupId id = plan.result.value().id;
+  return attempt_
+      .run_blocking([&] {
+        return plan.is_template ? release_template(repository_, id)
+                                : unlink_backup(repository_, id);
+      })
+      .and_then([&]() -> Result<void> {
+        return make_error(ErrorCode::kConflict, "snapshot {}@{} was altered during its backup",
+                          plan.volume.name, plan.snapshot.name());
+      });
 }
 
 Result<std::optional<StoredBackup>> SnapshotUploader::obtain_template(const proto::Origin& origin) {
   const VolumeReference volume{origin.name().substr(0, origin.name().find('@')), origin.volume_id(),
                                decode_layer_set(origin.layers()).get_top() + 1};
   Result<UploadPlan> plan = plan_upload(volume, "");
-  if (get_error_code(plan) == ErrorCode::kNotFound) {
+  if (get_error_code(plan) == ErrorCode::kNotFound || (plan && plan->snapshot.is_altered())) {
     return std::nullopt;
   }
   if (!plan || plan->result) {

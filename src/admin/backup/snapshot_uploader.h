@@ -5,6 +5,10 @@
 
 namespace kobalt {
 
+/// Whether a loss or a repair may have changed the backup's snapshot before it was read.
+bool is_altered(const StoredBackup& backup);
+void warn_if_altered(Session& session, const StoredBackup& backup);
+
 /// Stores snapshots in a repository, each relative to the best base: an earlier backup whose
 /// snapshot still exists, or else the template of a clone's origin, which it stores if necessary.
 class SnapshotUploader {
@@ -41,7 +45,9 @@ class SnapshotUploader {
   Result<void> consider_base(UploadPlan& plan, const proto::SnapshotList& snapshots, BackupId id,
                              const BackupRecords& records) const;
   Result<StoredBackup> execute_plan(UploadPlan plan);
-  /// Returns nothing if the origin's volume is in the trash.
+  /// Unlinks the plan's result, and fails with kConflict, if its snapshot was altered meanwhile.
+  Result<void> check_unaltered(const UploadPlan& plan);
+  /// Returns nothing if the origin's volume is in the trash, or if the origin is altered.
   Result<std::optional<StoredBackup>> obtain_template(const proto::Origin& origin);
   Result<void> upload_changes(UploadPlan& plan, Volume& content, const proto::VolumeInfo& info);
   Result<void> upload_source(UploadPlan& plan, BackupSource& source);

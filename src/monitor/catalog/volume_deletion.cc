@@ -1,11 +1,21 @@
 #include "monitor/catalog/volume_deletion.h"
 
 #include <algorithm>
+#include <regex>
 
 #include "monitor/catalog/snapshots.h"
 #include "protocol/messages/backup_methods.h"
 
 namespace kobalt {
+namespace {
+
+/// A job's snapshot has the prefix, 8 hexadecimal digits for the target, '-' and 16 for the job.
+bool is_backup_snapshot_name(const std::string& name) {
+  static const std::regex kPattern(std::string(kBackupSnapshotPrefix) + "[0-9a-f]{8}-[0-9a-f]{16}");
+  return std::regex_match(name, kPattern);
+}
+
+}  // namespace
 
 void put_tombstone(ChangeDraft& draft, VolumeId volume_id) {
   proto::VolumeRecord tombstone;
@@ -40,7 +50,7 @@ Result<proto::Empty> delete_volume(ChangeDraft& draft, LeaseTable& leases,
     return forward_error(validity);
   }
   if (std::ranges::any_of(volume->snapshots(), [](const proto::SnapshotRecord& snapshot) {
-        return !snapshot.info().name().starts_with(kBackupSnapshotPrefix) ||
+        return !is_backup_snapshot_name(snapshot.info().name()) ||
                snapshot.info().clone_count() > 0;
       })) {
     return make_error(ErrorCode::kInUse,
