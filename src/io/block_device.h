@@ -18,6 +18,9 @@ class BlockDevice {
 
   /// Returns true if a read is only a copy, so that caching the data would gain nothing.
   [[nodiscard]] virtual bool is_memory() const { return false; }
+  /// Returns false if operations are executed as they are submitted, so that none waits for
+  /// another.
+  [[nodiscard]] virtual bool has_queue() const { return true; }
 
   /// Fills `destination`.
   virtual void read_blocks(std::uint64_t offset_bytes, Buffer destination,

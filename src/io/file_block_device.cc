@@ -118,6 +118,7 @@ class MemoryBlockDevice final : public FileBlockDevice {
       : FileBlockDevice(loop, std::move(file), size_bytes), loop_(loop) {}
 
   [[nodiscard]] bool is_memory() const override { return true; }
+  [[nodiscard]] bool has_queue() const override { return false; }
 
  private:
   struct Completion {

@@ -127,6 +127,28 @@ TEST_F(FairnessTest, BusyVolumesGetEqualSharesWhateverTheirSizeAndDepth) {
   EXPECT_LT(most->completed_blocks, 1.5 * least->completed_blocks);
 }
 
+TEST_F(FairnessTest, EqualVolumesAreNotHeldUntilQuietVolumeWaits) {
+  const Job& job = add_job({.block_count = 32, .depth = 16});
+  for (int count = 0; count < 3; ++count) {
+    add_job({.block_count = 32, .depth = 16});
+  }
+  start_jobs();
+  EXPECT_GT(measure_jobs(), 0.95);
+  // Only a held read can miss its deadline.
+  const auto is_busy_volume_held = [&] {
+    return !wait_for_result<ChunkFragment>([&](auto callback) {
+      get_store().read_fragment({job.volume_id, 0}, LayerSet(0), {0, 32}, ReadMode::kWithData,
+                                {.deadline = get_time() + 1ms}, callback);
+    });
+  };
+  EXPECT_FALSE(is_busy_volume_held());
+  EXPECT_TRUE(write_blocks({99, 0}, {0, 1}));
+  scheduler.run_for(3s);
+  EXPECT_TRUE(is_busy_volume_held());
+  scheduler.run_for(3s);
+  EXPECT_FALSE(is_busy_volume_held());
+}
+
 TEST_F(FairnessTest, BackgroundKeepsItsShareAmongManyVolumes) {
   const Job& repair = add_job({.block_count = 64, .depth = 8, .is_background = true});
   for (int count = 0; count < 12; ++count) {

@@ -55,6 +55,7 @@ class DeviceAccess {
 
   [[nodiscard]] std::uint64_t get_size_bytes() const { return device_.get_size_bytes(); }
   [[nodiscard]] bool is_memory() const { return device_.is_memory(); }
+  [[nodiscard]] bool has_queue() const { return device_.has_queue(); }
 
   /// Sets the seed of the hashes that read_verified checks.
   void set_format_id(std::uint64_t format_id) { format_id_ = format_id; }

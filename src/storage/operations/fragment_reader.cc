@@ -304,7 +304,7 @@ void FragmentReader::finish_read(Read& read, VerifiedBlocks&& blocks) {
 
 void FragmentReader::complete_read(Read& read, Result<ChunkFragment>&& result) {
   --running_count_;
-  scheduler_.finish_transfer(read.share, read.sample);
+  scheduler_.finish_transfer(read.key, read.share, read.sample);
   read.callback(std::move(result));
 }
 

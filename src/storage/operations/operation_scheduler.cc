@@ -12,7 +12,7 @@ bool is_mutation(const ResourceDemand& demand) { return demand.log_bytes > 0; }
 OperationScheduler::OperationScheduler(StoreContext& context, Task progress_handler)
     : context_(context),
       progress_handler_(std::move(progress_handler)),
-      device_queue_(context.loop),
+      device_queue_(context.loop, context.device.has_queue()),
       sequencer_(context,
                  [this](const ChunkOperation& operation) { finish_operation(operation); }) {}
 
@@ -31,9 +31,9 @@ void OperationScheduler::submit_operation(ChunkOperation operation) {
   }
 }
 
-void OperationScheduler::finish_transfer(const DeviceShare& share,
+void OperationScheduler::finish_transfer(const ChunkKey& key, const DeviceShare& share,
                                          std::optional<LatencySample> sample) {
-  if (!context_.pipeline.get_failure() && device_queue_.finish_request(share, sample)) {
+  if (!context_.pipeline.get_failure() && device_queue_.finish_request(key, share, sample)) {
     progress_handler_();
   }
 }
@@ -45,7 +45,7 @@ void OperationScheduler::finish_transfer_when_durable(const ChunkKey& key, Block
       key, range, [=, this, start_time = context_.loop.get_time()](Result<void>) {
         const LatencySample sample{.is_write = true,
                                    .latency = context_.loop.get_time() - start_time};
-        finish_transfer(share, has_written_data ? std::optional(sample) : std::nullopt);
+        finish_transfer(key, share, has_written_data ? std::optional(sample) : std::nullopt);
       });
 }
 

@@ -39,7 +39,7 @@ class OperationScheduler {
       if (view != nullptr && !view->is_complete()) {
         return;
       }
-      if (share.cost > 0) {
+      if (share.cost > 0 && context_.device.has_queue()) {
         finish_transfer_when_durable(key, range, share,
                                      pipeline.get_open_data_bytes() > data_bytes);
       }
@@ -48,7 +48,8 @@ class OperationScheduler {
     submit_operation(std::move(operation));
   }
   /// `sample` is empty if the operation has not used the device.
-  void finish_transfer(const DeviceShare& share, std::optional<LatencySample> sample);
+  void finish_transfer(const ChunkKey& key, const DeviceShare& share,
+                       std::optional<LatencySample> sample);
   [[nodiscard]] std::uint32_t get_max_transfer_blocks() const {
     return device_queue_.get_max_transfer_blocks();
   }

@@ -5,33 +5,36 @@
 #include <utility>
 
 #include "io/event_loop.h"
+#include "storage/queue/contention_detector.h"
 #include "storage/queue/fair_queue.h"
 
 namespace kobalt::storage {
 
-/// Keeps the device's own queue short while the disk is *shared*, which is for a second after
-/// requests of two volumes, or of a volume and the background. Requests beyond the DeviceWindow are
-/// *held* in a FairQueue.
+/// Keeps the device's own queue short while a ContentionDetector finds it contended. Requests
+/// beyond the DeviceWindow are then *held* in a FairQueue.
 template <typename Request>
 class DeviceQueue {
  public:
-  explicit DeviceQueue(EventLoop& loop) : loop_(loop) {}
+  /// A device without a queue is never contended.
+  DeviceQueue(EventLoop& loop, bool device_has_queue)
+      : loop_(loop), device_has_queue_(device_has_queue) {}
 
   /// Returns the most blocks that one request should have in flight, a power of two. Larger pieces
   /// would raise the lowest latency, and with it the window and their own size.
   [[nodiscard]] std::uint32_t get_max_transfer_blocks() const {
     const auto block_count = static_cast<std::uint32_t>(window_.get_size() / 6 / kBlockCost);
-    return is_shared() ? std::clamp(std::bit_floor(block_count), 16U, 256U) : kBlocksPerChunk;
+    return is_contended() ? std::clamp(std::bit_floor(block_count), 16U, 256U) : kBlocksPerChunk;
   }
 
   /// Returns false, having moved from `request`, if it is held.
   [[nodiscard]] bool admit_or_hold(Request& request) {
     const DeviceShare share = request.share;
+    if (!device_has_queue_) {
+      return true;
+    }
     if (share.cost > 0) {
-      const VolumeId owner_id = share.is_background ? 0 : request.key.volume_id;
-      if (std::exchange(last_owner_id_, owner_id).value_or(owner_id) != owner_id) {
-        sharing_end_time_ = loop_.get_time() + std::chrono::seconds(1);
-      }
+      contention_.record_arrival(loop_.get_time(), get_owner_id(request.key, share), share.cost,
+                                 window_.get_size());
     }
     if (held_.contains_chunk(request.key) || !can_start(request)) {
       held_.push_request(std::move(request), loop_.get_time());
@@ -43,9 +46,15 @@ class DeviceQueue {
 
   /// Call this when a request completes, with a sample if it has used the device. Returns true if
   /// take_ready_request should be called.
-  bool finish_request(const DeviceShare& share, std::optional<LatencySample> sample) {
+  bool finish_request(const ChunkKey& key, const DeviceShare& share,
+                      std::optional<LatencySample> sample) {
+    if (!device_has_queue_) {
+      return false;
+    }
+    contention_.record_completion(loop_.get_time(), get_owner_id(key, share), share.cost);
     if (sample) {
-      window_.record_sample(loop_.get_time(), *sample, share.running_cost, running_cost_);
+      window_.record_sample(loop_.get_time(), *sample, share.running_cost, running_cost_,
+                            is_contended());
     } else if (running_cost_ == share.running_cost) {
       window_.record_missing_sample();
     }
@@ -55,7 +64,7 @@ class DeviceQueue {
 
   /// Returns whether `size_bytes` of data take about half of the window.
   [[nodiscard]] bool fills_half_window(std::uint64_t size_bytes) const {
-    return is_shared() &&
+    return is_contended() &&
            static_cast<IoCost>(2 * size_bytes / kSectorBytes) >= window_.get_size() * 3 / 4;
   }
 
@@ -78,8 +87,13 @@ class DeviceQueue {
   }
 
  private:
-  [[nodiscard]] bool is_shared() const { return loop_.get_time() < sharing_end_time_; }
-  [[nodiscard]] bool has_room() const { return window_.has_room(running_cost_) || !is_shared(); }
+  [[nodiscard]] static VolumeId get_owner_id(const ChunkKey& key, const DeviceShare& share) {
+    return share.is_background ? ContentionDetector::kBackgroundId : key.volume_id;
+  }
+  [[nodiscard]] bool is_contended() const {
+    return device_has_queue_ && contention_.is_contended(loop_.get_time());
+  }
+  [[nodiscard]] bool has_room() const { return window_.has_room(running_cost_) || !is_contended(); }
 
   void add_running_cost(const DeviceShare& share, int sign) {
     running_cost_ += sign * share.running_cost;
@@ -101,13 +115,12 @@ class DeviceQueue {
   }
 
   EventLoop& loop_;
+  bool device_has_queue_;
+  ContentionDetector contention_;
   DeviceWindow window_;
   FairQueue<Request> held_;
   IoCost running_cost_ = 0;
   IoCost running_small_cost_ = 0;
-  /// 0 stands for the background.
-  std::optional<VolumeId> last_owner_id_;
-  TimePoint sharing_end_time_ = TimePoint::min();
 };
 
 }  // namespace kobalt::storage

@@ -46,8 +46,10 @@ class DeviceWindow {
     return running_cost < (is_probing() ? 1 : size_);
   }
 
-  /// `running_cost` is all that was in flight, including this request's `cost`.
-  void record_sample(TimePoint time, LatencySample sample, IoCost cost, IoCost running_cost);
+  /// `running_cost` is all that was in flight, including this request's `cost`. A window that is
+  /// not enforced makes no probes, and grows at most to its initial size.
+  void record_sample(TimePoint time, LatencySample sample, IoCost cost, IoCost running_cost,
+                     bool is_enforced);
   /// For a request that has transferred no data. A probe does not wait long for one that does.
   void record_missing_sample() {
     if (is_probing() && ++round_.missing_sample_count % kMaxMissingSampleCount == 0) {
@@ -65,13 +67,14 @@ class DeviceWindow {
     std::uint32_t missing_sample_count = 0;
   };
 
+  static constexpr IoCost kInitialSize = 6 * kMinSize;
   static constexpr std::uint32_t kProbeRounds = 2;
   static constexpr std::uint32_t kMaxMissingSampleCount = 2;
   static constexpr std::uint32_t kRoundsPerCycle = 256;
 
   [[nodiscard]] bool is_probing() const { return round_index_ < kProbeRounds; }
 
-  IoCost size_ = 6 * kMinSize;
+  IoCost size_ = kInitialSize;
   /// For reads and for writes.
   std::array<std::optional<Duration>, 2> lowest_latencies_;
   Round round_;
