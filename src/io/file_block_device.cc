@@ -15,6 +15,7 @@
 #include "base/lifetime.h"
 #include "io/disk_discard.h"
 #include "io/disk_ring.h"
+#include "io/write_cache_setting.h"
 
 namespace kobalt {
 namespace {
@@ -99,15 +100,31 @@ class FileBlockDevice : public BlockDevice {
 
 class DirectBlockDevice final : public FileBlockDevice {
  public:
-  DirectBlockDevice(EventLoop& loop, DiskRing& ring, DiskFile file, std::uint64_t size_bytes)
-      : FileBlockDevice(loop, std::move(file), size_bytes), ring_(ring) {}
+  DirectBlockDevice(EventLoop& loop, DiskRing& ring, DiskFile file, std::uint64_t size_bytes,
+                    WriteCacheSetting write_cache)
+      : FileBlockDevice(loop, std::move(file), size_bytes),
+        loop_(loop),
+        ring_(ring),
+        write_cache_(std::move(write_cache)) {}
+
+  void flush_writes(Callback<void> callback) override {
+    if (!write_cache_.is_write_through()) {
+      FileBlockDevice::flush_writes(std::move(callback));
+      return;
+    }
+    // io_uring would pass it to a kernel thread, only for the block layer to discard it.
+    loop_.defer_task(lifetime_.guard([callback = std::move(callback)]() mutable { callback({}); }));
+  }
 
  private:
   void start_operation(DiskOperation operation) override {
     ring_.start_operation(std::move(operation));
   }
 
+  EventLoop& loop_;
   DiskRing& ring_;
+  WriteCacheSetting write_cache_;
+  Lifetime lifetime_;
 };
 
 /// A file on tmpfs. Its operations only copy memory, but io_uring would pass each one to a kernel
@@ -228,7 +245,10 @@ Result<std::unique_ptr<BlockDevice>> open_block_device(LinuxEventLoop& loop,
                              "the file system of disk " + path + " does not support direct I/O");
   }
   return loop.get_disk_ring().map([&](DiskRing* ring) -> std::unique_ptr<BlockDevice> {
-    return std::make_unique<DirectBlockDevice>(loop, *ring, std::move(file), size_bytes);
+    // A file system needs the flush for its own metadata, whatever its device is.
+    return std::make_unique<DirectBlockDevice>(
+        loop, *ring, std::move(file), size_bytes,
+        S_ISBLK(status.st_mode) ? WriteCacheSetting(status.st_rdev) : WriteCacheSetting());
   });
 }
 
