@@ -129,3 +129,18 @@ at once, so that a quiet write waits for neither, and the disk does not idle.
 In the main job, the quiet guests' worst second has a p99 of 30 ms against the target of 20. By arithmetic, not by a trace, a 1 MiB
 request needs about 15 iterations of saturated event loops, which serve their sockets in order of arrival. The next step is to trace
 one, and then to prefer quiet volumes on the connections too.
+
+## Engaging the window only under contention
+
+Any two volumes within a second engaged the window. Without it, equal volumes with mixed sizes had gained 37% on a disk, and their p99 had fallen from 128 to 28 ms.
+
+| Criterion | Verdict |
+|---|---|
+| A volume's served rate is below the others' | Not built. The window equalizes the rates, and would switch itself off. |
+| A volume's unfinished work, running or held, is under half of the typical one (chosen) | Holding does not change it |
+| That alone | A quiet volume's first request waited behind a whole burst of 32 large writes (`SharedDiskTest`). So the first 100 ms of a burst are still held. |
+
+A file on tmpfs executes each operation at once, so the queue and its bookkeeping are skipped there.
+
+The change exposed an older defect. A stable window just under 256 KiB has ratios of 0.98 half of the time, and twelve of those counted as "the device has become
+slower". The lowest latency was then measured under load (302 instead of 116 µs), and a quiet write took 6.1 ms. Only clear excesses count now.

@@ -30,6 +30,7 @@ struct BenchOptions {
   std::uint64_t size_bytes = 2 * kGiB;
   std::uint64_t fill_percent = 80;
   std::uint64_t cached_percent = 200;
+  std::uint64_t read_index_bytes = 64 * kGiB;
   std::uint64_t written_percent = 100;
   bool is_clone = false;
   std::uint32_t depth = 64;
@@ -51,9 +52,10 @@ class LoadBenchmark {
       : options_(options),
         block_count_(options.size_bytes * options.fill_percent / 100 / kMiB * kLargeBlocks),
         large_count_(block_count_ * 100 / options.written_percent / kLargeBlocks),
-        driver_(options.path, options.size_bytes,
-                {.index_cache_bytes =
-                     block_count_ * kIndexBytesPerBlock * options.cached_percent / 100}),
+        driver_(
+            options.path, options.size_bytes,
+            {.index_cache_bytes = block_count_ * kIndexBytesPerBlock * options.cached_percent / 100,
+             .read_index_bytes = options.read_index_bytes}),
         written_extents_(shuffle_indexes(large_count_ * kLargeBlocks / kExtentBlocks)) {
     written_extents_.resize(block_count_ / kExtentBlocks);
     std::ranges::sort(written_extents_);
@@ -275,6 +277,8 @@ int run_program(int argument_count, char** arguments) {
   load.add_option("--fill-percent", options.fill_percent, "Data, relative to the file")
       ->check(CLI::Range(1, 85));
   load.add_option("--cached-percent", options.cached_percent, "Index cache, relative to the index");
+  load.add_option("--read-index", options.read_index_bytes, "The limit of the read index")
+      ->transform(CLI::AsSizeValue(false));
   load.add_option("--requests", options.request_count, "Small requests per measurement");
   load.add_option("--snapshots", options.snapshot_count,
                   "Instead of aging, add layers that each overwrite 1% of the data");

@@ -24,6 +24,7 @@ class MeasuredDevice final : public BlockDevice {
 
   [[nodiscard]] std::uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
   [[nodiscard]] bool is_memory() const override { return device_.is_memory(); }
+  [[nodiscard]] bool has_queue() const override { return device_.has_queue(); }
 
   void read_blocks(std::uint64_t offset_bytes, Buffer destination,
                    Callback<void> callback) override {

@@ -185,7 +185,8 @@ void StoreDriver::submit_read(const StoreRequest& request) {
       std::span(expected_checksums_).subspan(request.first_block, request.block_count));
   ++running_count_;
   store_->read_fragment(get_chunk_key(request), layers_, get_block_range(request),
-                        ReadMode::kWithData, [this, expected](Result<ChunkFragment> result) {
+                        ReadMode::kWithOptionalVersions,
+                        [this, expected](Result<ChunkFragment> result) {
                           const ChunkFragment fragment = require_success(std::move(result));
                           KOBALT_CHECK(combine_checksums(fragment.checksums) == expected);
                           --running_count_;

@@ -114,6 +114,11 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
         default=Path("/dev/shm"),
         help="where to create the cluster's temporary directory (default: %(default)s)",
     )
+    parser.add_argument(
+        "--no-read-index",
+        action="store_true",
+        help="give the servers no memory for the index beyond their index cache",
+    )
     add_bin_directory_argument(parser)
 
 
@@ -126,6 +131,8 @@ def start_cluster(
         raise BenchmarkError(f"{options.bin_directory} has no kobalt; run scripts/build.sh first")
     if not options.directory.is_dir():
         raise BenchmarkError(f"--directory {options.directory} is not a directory")
+    if getattr(options, "no_read_index", False):
+        up_arguments = (*up_arguments, "--server-argument=--read-index=0")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="kobalt-bench-", dir=options.directory) as directory:
         cluster_directory = Path(directory).resolve() / "cluster"

@@ -1,4 +1,7 @@
-"""The cluster of the headline figures: TLS, two disks per server, 60% full, and a cold index."""
+"""The cluster of the headline figures: TLS, two disks per server, 60% full, and a cold index.
+
+The servers' read index has its default size in addition, unless --no-read-index is given.
+"""
 
 from kobalt_bench.units import KIB, MIB
 

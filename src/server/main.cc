@@ -23,6 +23,7 @@
 #include "security/machine_agent.h"
 #include "security/secret.h"
 #include "server/disk/position_file.h"
+#include "server/machine_memory.h"
 #include "server/server.h"
 #include "server/server_loops.h"
 
@@ -39,6 +40,7 @@ constexpr int kMaxThreadCount = 64;
 struct Arguments {
   std::string config_path;
   std::string index_cache = "1G";
+  std::string read_index = "auto";
   std::string request_memory = fmt::format("{}M", MemoryBudget::kDefaultLimitBytes / kMiB);
   int thread_count = std::min(count_allowed_cores(), kMaxDefaultThreadCount);
   std::string http_address;
@@ -69,6 +71,10 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
       ->expected(1, kMaxDiskCount);
   app.add_option("--index-cache", arguments.index_cache,
                  "Memory for the index and the hot blocks of all disks")
+      ->capture_default_str();
+  app.add_option("--read-index", arguments.read_index,
+                 "The most memory that saves cold reads their index page, 0 for none. At most "
+                 "1.5 GB per stored TB is used; auto allows half of the machine's memory")
       ->capture_default_str();
   app.add_option("--request-memory", arguments.request_memory,
                  "Memory for the requests of all connections; beyond it, senders are slowed down")
@@ -179,6 +185,18 @@ std::shared_ptr<PositionFile> open_position_file(const std::filesystem::path& ru
   return file.value_or(nullptr);
 }
 
+Result<void> configure_read_index(const std::string& size, std::uint64_t other_budget_bytes,
+                                  ServerOptions& options) {
+  const bool is_automatic = size == "auto";
+  const Result<std::uint64_t> size_bytes =
+      is_automatic ? compute_read_index_bytes(measure_machine_memory(), other_budget_bytes)
+                   : parse_size(size);
+  return size_bytes.map([&](std::uint64_t total_bytes) {
+    options.store.read_index_bytes = total_bytes / options.disk_paths.size();
+    options.store.has_spare_memory = is_automatic ? has_spare_memory : nullptr;
+  });
+}
+
 Result<void> run_server(Arguments arguments) {
   const Result<ClusterConfig> config = load_cluster_config(arguments.config_path);
   if (!config) {
@@ -219,6 +237,12 @@ Result<void> run_server(Arguments arguments) {
     options.site = config->site;
   }
   options.store.index_cache_bytes = *index_cache_bytes / options.disk_paths.size();
+  if (auto result =
+          configure_read_index(arguments.read_index,
+                               *index_cache_bytes + *parse_size(arguments.request_memory), options);
+      !result) {
+    return result;
+  }
   options.machine_id = read_machine_id();
   generate_random_bytes(std::as_writable_bytes(std::span(&options.position_key, 1)));
   configure_path_file(*config, options);

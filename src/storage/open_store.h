@@ -12,6 +12,7 @@
 #include "storage/operations/layer_pager.h"
 #include "storage/operations/layer_remover.h"
 #include "storage/operations/leak_collector.h"
+#include "storage/operations/read_index_loader.h"
 #include "storage/operations/stripe_compactor.h"
 #include "storage/operations/summary_reader.h"
 #include "storage/space/space_discarder.h"
@@ -67,6 +68,7 @@ class OpenStore final : private CommitPipeline::Observer {
   LayerRemover remover_{context_, scheduler_, flusher_};
   FormatMigrator migrator_{context_, scheduler_, flusher_, owner_writer_};
   LeakCollector leak_collector_{context_, scheduler_};
+  ReadIndexLoader read_index_loader_{context_, scheduler_};
   StripeCompactor compactor_{context_, scheduler_, flusher_};
   SpaceDiscarder discarder_{
       context_.loop,

@@ -3,6 +3,7 @@
 
 #include "protocol/messages/block_messages.h"
 #include "protocol/messages/chunk_listing_methods.h"
+#include "protocol/messages/forwarding_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/repair_methods.h"
 #include "protocol/messages/server_methods.h"
@@ -110,6 +111,75 @@ void read_unacknowledged_write(Scheduler& scheduler) {
   get_first_volume(simulation).current_node->crash_process();
   move_attachment(simulation);
   read_without_server(simulation, *holder);
+  simulation.require_convergence();
+}
+
+/// Every write moves to an index page at once, and the replicas read without those pages.
+Parameters generate_read_index_parameters(Scheduler& scheduler) {
+  Parameters parameters = generate_interruption_parameters(scheduler);
+  parameters.monitor.lease_duration = 3s;
+  parameters.monitor.rebuild_delay = 300s;
+  parameters.server.store.index_cache_bytes = 0;
+  parameters.workload.region_blocks = 8;
+  parameters.workload.discard_probability = 0;
+  return parameters;
+}
+
+void lose_writes(ServerNode& server) {
+  for (const MethodId method_id : {kWriteBlocks, kRelayWrite, kAwaitWrite}) {
+    server.set_loss_probability(method_id, 1);
+  }
+}
+
+/// A current replica would answer with an unacknowledged write, and without its version.
+void read_unacknowledged_write_from_read_index(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_read_index_parameters(scheduler));
+  establish_current_replicas(simulation);
+  const auto [holder, second, third] = shuffle_replicas(simulation);
+  lose_requests(simulation.cluster.get_servers(), kGetPartitionDigests.id);
+  for (ServerNode* server : {second, third}) {
+    lose_writes(*server);
+    server->set_loss_probability(kReadBlocks, 1);
+  }
+  Guest& guest = *get_first_volume(simulation).current_guest.lock();
+  GuestOperation operation = guest.get_test_volume().cover_regions(OperationKind::kWrite).front();
+  guest.enqueue_operation(operation);
+  scheduler.run_for(50ms);
+  operation.kind = OperationKind::kRead;
+  guest.enqueue_operation(operation);
+  scheduler.run_for(500ms);
+  get_first_volume(simulation).current_node->crash_process();
+  holder->set_paused(true);
+  for (ServerNode* server : {second, third}) {
+    server->set_loss_probability(kReadBlocks, 0);
+  }
+  move_attachment(simulation);
+  enqueue_cover(simulation, OperationKind::kRead);
+  scheduler.run_for(10s);
+  simulation.require_convergence();
+}
+
+/// The lease ends while a current replica reads without versions. The only other replica that
+/// answers has missed the last writes.
+void end_lease_during_read_from_read_index(Scheduler& scheduler) {
+  Parameters parameters = generate_read_index_parameters(scheduler);
+  parameters.monitor.lease_duration = 600ms;
+  Simulation simulation(scheduler, parameters);
+  establish_current_replicas(simulation);
+  const auto [current, stale, silent] = shuffle_replicas(simulation);
+  const ClientNode& node = *get_first_volume(simulation).current_node;
+  lose_requests(simulation.cluster.get_servers(), kGetPartitionDigests.id);
+  lose_writes(*stale);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  silent->set_loss_probability(kReadBlocks, 1);
+  silent->set_loss_probability(kReadVersions, 1);
+  scheduler.run_for(20ms);
+  current->set_paused(true);
+  set_separated_from_monitors(simulation, node, true);
+  enqueue_cover(simulation, OperationKind::kRead);
+  scheduler.run_for(650ms);
+  current->set_paused(false);
+  scheduler.run_for(1s);
   simulation.require_convergence();
 }
 
@@ -226,6 +296,8 @@ std::vector<Scenario> list_interruption_scenarios() {
           {"seal_one_replica", seal_one_replica},
           {"repair_during_seal", repair_during_seal},
           {"read_unacknowledged_write", read_unacknowledged_write},
+          {"read_unacknowledged_write_from_read_index", read_unacknowledged_write_from_read_index},
+          {"end_lease_during_read_from_read_index", end_lease_during_read_from_read_index},
           {"read_abandoned_write", read_abandoned_write},
           {"write_while_reconciling", write_while_reconciling},
           {"write_while_comparing_digests", write_while_comparing_digests},

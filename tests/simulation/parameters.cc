@@ -25,6 +25,7 @@ ServerOptions generate_server_options(Random& random) {
   options.scrub_interval = random.choose_value<Duration>({10s, 24h, 24h});
   options.disk_timeout = 4s;
   options.store.index_cache_bytes = random.choose_value({1 << 10, 16 << 10, 1 << 20});
+  options.store.read_index_bytes = 1 << 20;
   options.store.max_log_bytes = 1 << 20;
   options.store.checkpoint_interval_bytes = random.choose_value({16 << 10, 64 << 10, 1 << 20});
   options.store.max_commit_data_bytes = random.choose_value({4 << 10, 1 << 20});

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/fragment_blocks.h"
+#include "base/omitted_versions.h"
+
 namespace kobalt {
 
 ChunkModel::ChunkModel(const ChunkSummary& summary, std::span<const ChunkFragment> layers)
@@ -91,8 +94,22 @@ bool ChunkModel::matches_read(const LayerSet& layers, BlockRange range, ReadMode
     }
   }
   const Blocks actual_blocks = expand_extents(fragment);
+  const bool is_unversioned =
+      mode == ReadMode::kWithOptionalVersions && has_omitted_versions(fragment);
+  FragmentCursor cursor(fragment);
   for (std::uint32_t index = range.first_block; index < range.get_end_block(); ++index) {
     Block& expected = expected_blocks[index];
+    if (is_unversioned) {
+      const auto [extent, data, data_index] = cursor.read_block(index);
+      if ((extent == nullptr) != (expected.version == Version{}) ||
+          expected.version > fragment.seal ||
+          (data != nullptr && identify_block({data, kBlockBytes}) !=
+                                  get_content_identity({key_, index, expected.version}))) {
+        return false;
+      }
+      expected.version = kOmittedVersion;
+      continue;
+    }
     if (expected.content != BlockContent::kData) {
       continue;
     }
@@ -103,7 +120,8 @@ bool ChunkModel::matches_read(const LayerSet& layers, BlockRange range, ReadMode
       expected.content = BlockContent::kOmittedData;
     }
   }
-  return fragment.seal == seal_ && actual_blocks == expected_blocks;
+  return (is_unversioned ? fragment.seal >= seal_ : fragment.seal == seal_) &&
+         actual_blocks == expected_blocks;
 }
 
 bool ChunkModel::matches_layers(std::span<const ChunkFragment> fragments,

@@ -57,6 +57,7 @@ class CrashScenario {
   void choose_options() {
     harness_.options = {
         .index_cache_bytes = random_.choose_value<std::uint64_t>({0, 2 << 10, 32 << 10, 8 << 20}),
+        .read_index_bytes = random_.choose_value<std::uint64_t>({0, 4 << 10, 1 << 20, 1 << 20}),
         .max_log_bytes = kMaxLogBytes,
         .checkpoint_interval_bytes = random_.choose_value<std::uint64_t>({0, 8 << 20}),
         .max_commit_data_bytes = random_.choose_value<std::uint64_t>({1, 64 << 10, 8 << 20}),

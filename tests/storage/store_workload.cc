@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/fragment_blocks.h"
+#include "base/omitted_versions.h"
 
 namespace kobalt {
 namespace {
@@ -44,8 +45,8 @@ void StoreWorkload::submit_random_operation() {
     submit_write(key);
   } else if (percentile < 86) {
     submit_read(key, choose_layers(), choose_range(),
-                random_.choose_value(
-                    {ReadMode::kWithData, ReadMode::kWithCachedData, ReadMode::kVersionsOnly}));
+                random_.choose_value({ReadMode::kWithData, ReadMode::kWithCachedData,
+                                      ReadMode::kWithOptionalVersions, ReadMode::kVersionsOnly}));
   } else if (percentile < 88) {
     submit_layer_read(key);
   } else if (percentile < 93) {
@@ -369,7 +370,11 @@ void StoreWorkload::submit_read(const ChunkKey& key, const LayerSet& layers, Blo
       start_event(key, {.kind = Kind::kRead, .layers = layers, .range = range, .mode = mode});
   harness_.get_store().read_fragment(key, layers, range, mode,
                                      [this, key, &event](Result<ChunkFragment> fragment) {
-                                       if (fragment) {
+                                       if (fragment && has_omitted_versions(*fragment)) {
+                                         // The model identifies the blocks by their data.
+                                         EXPECT_TRUE(verify_checksums(*fragment));
+                                         event.fragments.push_back(*fragment);
+                                       } else if (fragment) {
                                          EXPECT_TRUE(has_expected_data(key, *fragment));
                                          event.fragments.emplace_back(*fragment).data = {};
                                        }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/content_hash.h"
+#include "base/omitted_versions.h"
 #include "protocol/messages/layer_codec.h"
 #include "protocol/messages/server_methods.h"
 
@@ -166,7 +167,8 @@ void OperationDriver::send_block_requests(T& operation, MemberMask members, Meth
 
 void OperationDriver::send_reads(Read& read, const ReadActions& actions) {
   const ChunkRead& request = read.machine.get_request();
-  const ChunkFragment no_blocks;
+  const ChunkFragment no_blocks{.layer_id =
+                                    actions.are_versions_optional ? kOptionalVersionsFlag : 0};
   BlockCall call{.header = build_block_header(read.machine.get_replica_set().get_epoch(),
                                               request.chunk_index, request.range),
                  .fragment = no_blocks,

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/mutation.h"
+#include "base/omitted_versions.h"
 
 namespace kobalt {
 namespace {
@@ -17,6 +18,8 @@ constexpr Duration kMaxLatencySampleAge = std::chrono::milliseconds(400);
 /// After this time, a read is hedged to a server that has been idle for as long, however slow it
 /// was.
 constexpr Duration kIdleHedgeDelay = std::chrono::milliseconds(60);
+/// With less, a reply without versions could well arrive too late, and be read again.
+constexpr Duration kMinRemainingLease = std::chrono::milliseconds(300);
 constexpr std::uint32_t kMinDeepReadCount = 12;
 /// With this much pending work, a third as many reads are a deep queue.
 constexpr std::uint32_t kMinDeepWork = 32;
@@ -78,17 +81,23 @@ ReadActions ReadMachine::handle_reply(RequestTag tag, ChunkFragment* fragment, T
     return {};
   }
   KOBALT_CHECK(quorum_.get_pending()[tag.member_index]);
-  if (fragment != nullptr && is_valid_reply(*fragment)) {
-    quorum_.record_reply(tag.member_index, std::move(*fragment));
-  } else {
-    quorum_.record_failure(tag.member_index);
-    has_met_fault_ = true;
-  }
   late_.reset(tag.member_index);
   if (!chunks_.attachment.has_lease(now) ||
       (fragment != nullptr && !had_lease_at_server(tag.member_index, server_clock))) {
     quorum_.set_sufficient_members({});
   }
+  if (fragment == nullptr || !is_valid_reply(*fragment)) {
+    quorum_.record_failure(tag.member_index);
+    has_met_fault_ = true;
+  } else if (has_omitted_versions(*fragment)) {
+    return handle_unversioned_reply(tag.member_index, *fragment, now);
+  } else {
+    quorum_.record_reply(tag.member_index, std::move(*fragment));
+  }
+  return resolve_replies(now);
+}
+
+ReadActions ReadMachine::resolve_replies(TimePoint now) {
   result_ = quorum_.resolve_replies(request_.range, request_.content);
   if (result_) {
     state_ = State::kResolved;
@@ -110,6 +119,27 @@ ReadActions ReadMachine::handle_reply(RequestTag tag, ChunkFragment* fragment, T
     return {.outcome = Outcome::kCorrupted};
   }
   return continue_attempt(now);
+}
+
+ReadActions ReadMachine::handle_unversioned_reply(std::size_t member_index, ChunkFragment& fragment,
+                                                  TimePoint now) {
+  if (is_mutated("r8_count_omitted_versions")) {
+    fragment.seal = {};
+    quorum_.record_reply(member_index, std::move(fragment));
+    return resolve_replies(now);
+  }
+  const auto lacks_content = [](const BlockExtent& extent) {
+    return extent.content > BlockContent::kData;
+  };
+  if (!quorum_.get_sufficient_members()[member_index] ||
+      std::ranges::any_of(fragment.extents, lacks_content)) {
+    needs_versions_ = true;
+    return start_unless_blocked(now);
+  }
+  result_ = std::move(fragment);
+  state_ = State::kResolved;
+  record_latency(now);
+  return complete_when_acknowledged(now);
 }
 
 ReadActions ReadMachine::start_unless_blocked(TimePoint now) {
@@ -325,6 +355,12 @@ void ReadMachine::add_requests(MemberMask awaited, MemberMask preferred, ReadAct
   last_request_time_ = now;
   actions.request_data = requests->data;
   actions.request_versions = requests->versions;
+  // With versions, the read waits only for a pending write that it sees.
+  actions.are_versions_optional =
+      !needs_versions_ && chunks_.attachment.has_lease(now + kMinRemainingLease) &&
+      (requests->data & ~quorum_.get_sufficient_members()).none() &&
+      (!chunks_.pending_writes.has_overlapping_write(request_.chunk_index, request_.range) ||
+       is_mutated("r8_omit_version_of_pending_write"));
   replica_set.visit_members(
       requests->data | requests->versions, [&](std::size_t index, ServerId /*server_id*/) {
         quorum_.record_request(

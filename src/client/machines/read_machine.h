@@ -46,6 +46,8 @@ struct ReadActions : Actions {
   bool check_currency = false;
   MemberMask request_data;
   MemberMask request_versions;
+  /// The replies to `request_data` may have kOmittedVersion.
+  bool are_versions_optional = false;
 };
 
 /// Rules R7 and R8: a read of whole blocks of one chunk.
@@ -53,6 +55,10 @@ struct ReadActions : Actions {
 /// It asks the fewest members whose replies decide the result: one current replica, or else one for
 /// data and the rest of a quorum for versions. It replaces a member that fails or is unresponsive
 /// at once, and one that is late by a *hedge*. Every reply counts, however late.
+///
+/// A current replica may omit the versions. Such a reply never joins a quorum: it is the result if
+/// it still suffices when it arrives, and otherwise the read starts again and asks for versions. It
+/// waits for every pending write that it may include.
 class ReadMachine {
  public:
   ReadMachine(ChunkStates& chunks, const ChunkRead& request) : chunks_(chunks), request_(request) {}
@@ -100,6 +106,9 @@ class ReadMachine {
   [[nodiscard]] MemberMask select_data_sources(MemberMask members) const;
   /// Tells the MemberHistory which members lacked a part of the result.
   void record_completeness();
+  ReadActions resolve_replies(TimePoint now);
+  ReadActions handle_unversioned_reply(std::size_t member_index, ChunkFragment& fragment,
+                                       TimePoint now);
   void record_latency(TimePoint now);
   ReadActions complete_when_acknowledged(TimePoint now);
   /// Returns the members whose replies can show that the lease has ended while this clock stopped.
@@ -123,6 +132,8 @@ class ReadMachine {
   bool has_met_fault_ = false;
   /// The attempt began while the chunk was unreconciled; see ReconciledChunks::allows_rewrites.
   bool is_provisional_ = false;
+  /// A reply without versions has been useless.
+  bool needs_versions_ = false;
   std::uint32_t attempt_ = 0;
   /// The count at the start of the attempt.
   std::uint64_t abandoned_write_count_ = 0;

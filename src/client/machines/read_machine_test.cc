@@ -1,5 +1,6 @@
 #include "client/machines/read_machine.h"
 
+#include "base/omitted_versions.h"
 #include "client/machines/currency_check_machine.h"
 #include "client/machines/machine_fixture.h"
 
@@ -15,8 +16,9 @@ constexpr Duration kServerClockOffset = 5h;
 class ReadMachineTest : public MachineFixture {
  protected:
   /// Replies with a discarded block of `version`.
-  ReadActions send_reply(ReadMachine& machine, MemberMask member, Version version = {1, 1}) {
-    ChunkFragment fragment{.extents = {{kRange, BlockContent::kZero, version}}};
+  ReadActions send_reply(ReadMachine& machine, MemberMask member, Version version = {1, 1},
+                         Version seal = {}) {
+    ChunkFragment fragment{.seal = seal, .extents = {{kRange, BlockContent::kZero, version}}};
     return machine.handle_reply({machine.get_attempt(), get_index(member)}, &fragment, now,
                                 now + kServerClockOffset);
   }
@@ -86,6 +88,34 @@ TEST_F(ReadMachineTest, OneCurrentReplicaSufficesOnlyUntilTheLeaseExpires) {
   const MemberMask member = late_read.advance_state(now).request_data;
   attachment.lease_expiry_time = now;
   EXPECT_EQ(send_reply(late_read, member).request_versions.count(), 1);
+}
+
+TEST_F(ReadMachineTest, ReplyWithoutVersionsDecidesOnlyAlone) {
+  EXPECT_FALSE(ReadMachine(chunks, {kCleanChunk, kRange}).advance_state(now).are_versions_optional);
+  make_replicas_current();
+  ReadActions start = read.advance_state(now);
+  EXPECT_TRUE(start.are_versions_optional);
+  EXPECT_EQ(send_reply(read, start.request_data, kOmittedVersion).outcome, Outcome::kSucceeded);
+
+  ReadMachine overlapped_read(chunks, {kCleanChunk, kRange});
+  start = overlapped_read.advance_state(now);
+  ReadMachine earlier_read(chunks, {kCleanChunk, kRange});
+  const MemberMask member = earlier_read.advance_state(now).request_data;
+  const ChunkFragment write{.extents = {{kRange, BlockContent::kZero, {2, 1}}}};
+  chunks.pending_writes.add_write(kCleanChunk, write);
+  EXPECT_EQ(send_reply(earlier_read, member, kOmittedVersion, {1, 9}).outcome, Outcome::kSucceeded);
+  EXPECT_EQ(send_reply(overlapped_read, start.request_data, kOmittedVersion, {2, 1}).outcome,
+            Outcome::kWaitsForWrite);
+  EXPECT_FALSE(ReadMachine(chunks, {kCleanChunk, kRange}).advance_state(now).are_versions_optional);
+  chunks.pending_writes.remove_write(kCleanChunk, write);
+  EXPECT_EQ(overlapped_read.advance_state(now).outcome, Outcome::kSucceeded);
+
+  ReadMachine late_read(chunks, {kCleanChunk, kRange});
+  start = late_read.advance_state(now);
+  attachment.lease_expiry_time = now;
+  const ReadActions quorum = send_reply(late_read, start.request_data, kOmittedVersion);
+  EXPECT_EQ((quorum.request_data | quorum.request_versions).count(), 2);
+  EXPECT_FALSE(quorum.are_versions_optional);
 }
 
 TEST_F(ReadMachineTest, ReplicaOnTheClientsMachineSufficesOnlyIfTheOthersHaveNoQuorum) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/byte_range.h"
+#include "base/mutation.h"
+#include "base/omitted_versions.h"
 
 namespace kobalt {
 namespace {
@@ -46,9 +48,14 @@ bool PendingWrites::has_overlapping_write(ChunkIndex chunk_index, BlockRange ran
 bool PendingWrites::has_unacknowledged_version(ChunkIndex chunk_index,
                                                const ChunkFragment& fragment) const {
   return std::ranges::any_of(get_writes(chunk_index), [&](const ChunkFragment* write) {
-    return is_unacknowledged(write) &&
-           std::ranges::find(fragment.extents, write->extents.front().version,
-                             &BlockExtent::version) != fragment.extents.end();
+    const BlockExtent& written = write->extents.front();
+    const auto may_be_written = [&](const BlockExtent& extent) {
+      return extent.version == kOmittedVersion
+                 ? written.version <= fragment.seal && has_overlap(written.range, extent.range) &&
+                       !is_mutated("r8_omit_version_of_pending_write")
+                 : extent.version == written.version;
+    };
+    return is_unacknowledged(write) && std::ranges::any_of(fragment.extents, may_be_written);
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/omitted_versions.h"
 #include "server/service/authorization.h"
 
 namespace kobalt {
@@ -124,6 +125,9 @@ void BlockService::read_blocks(ReadMode mode, Message message, Responder respond
   }
   const Disk& disk = context_.partitions.get_disk(*partition_id);
   const TimePoint deadline = responder.get_deadline();
+  if (mode == ReadMode::kWithCachedData && request->fragment.layer_id == kOptionalVersionsFlag) {
+    mode = ReadMode::kWithOptionalVersions;
+  }
   disk.get_store().read_fragment(
       request->header.key, request->header.layers, request->header.range, mode,
       {.deadline = deadline},

@@ -31,6 +31,10 @@ struct StoreOptions {
   /// The memory for cached index pages and for index changes that are not in a page yet. A quarter
   /// of it caches data blocks instead, unless the device is memory.
   std::uint64_t index_cache_bytes = std::uint64_t{256} << 20;
+  /// The most memory for the ReadIndex, which also takes at most 1.5 GB per stored TB.
+  std::uint64_t read_index_bytes = 0;
+  /// If set, the read index grows only while this returns true. Called from any thread.
+  bool (*has_spare_memory)() = nullptr;
   /// Limits the log of a disk that is being formatted. The log has at least 1 MiB. Small values of
   /// this and the next two fields make rare paths frequent.
   std::uint64_t max_log_bytes = std::uint64_t{1} << 40;
@@ -116,6 +120,9 @@ enum class ReadMode : std::uint8_t {
   /// As kWithData, but a single block may come from memory, so damage on the device stays
   /// unnoticed.
   kWithCachedData,
+  /// As kWithCachedData, but extents may have kOmittedVersion if that saves reading an index page.
+  /// Such a result has no unknown block.
+  kWithOptionalVersions,
   /// As kWithData, but it also reads a damaged chunk, as if the lost entries were absent. The
   /// result may then hold older versions than the replica has acknowledged.
   kSurvivingData,

@@ -15,6 +15,10 @@ class BadBlockSet {
   [[nodiscard]] bool contains(BlockReference block) const {
     return !blocks_.empty() && blocks_.contains(make_key(block));
   }
+  [[nodiscard]] bool contains_address(BlockAddress address) const {
+    return !blocks_.empty() &&
+           blocks_.lower_bound({address, 0}) != blocks_.lower_bound({address + 1, 0});
+  }
   [[nodiscard]] bool empty() const { return blocks_.empty(); }
   [[nodiscard]] std::size_t size() const { return blocks_.size(); }
 

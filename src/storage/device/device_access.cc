@@ -113,6 +113,16 @@ void DeviceAccess::read_verified(std::span<const BlockReference> references, Rea
   start_read(make_read(references, limits), std::move(callback));
 }
 
+void DeviceAccess::gather_groups(std::span<const BlockReference> references,
+                                 std::uint32_t running_blocks,
+                                 absl::AnyInvocable<void(Buffer)> callback) {
+  const ReadPointer read = make_read(references, {0, running_blocks});
+  read->check = [](std::uint32_t /*index*/, ByteSpan /*block*/) { return true; };
+  start_read(read, [callback = std::move(callback)](VerifiedBlocks blocks) mutable {
+    callback(blocks.bad_blocks.empty() ? std::move(blocks.data) : Buffer());
+  });
+}
+
 void DeviceAccess::continue_read(std::span<const BlockReference> references, ReadLimits limits,
                                  const Buffer& data, Result<void> result,
                                  VerifiedCallback callback) {

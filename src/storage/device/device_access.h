@@ -87,6 +87,23 @@ class DeviceAccess {
                       }
                     });
   }
+  /// Like read_referenced, but with one attempt, and the caller checks the content. `callback` gets
+  /// an empty buffer if a block is unreadable.
+  template <typename Function>
+  void gather_unverified(std::span<const BlockReference> references, std::uint32_t running_blocks,
+                         Function callback) {
+    if (!is_one_group(references, {0, running_blocks})) {
+      gather_groups(references, running_blocks, std::move(callback));
+      return;
+    }
+    Buffer data = Buffer::allocate(references.size() * kBlockBytes);
+    read_unverified(references.front().address, data,
+                    [data, callback = std::move(callback)](Result<void>&& result) mutable {
+                      callback(result ? std::move(data) : Buffer());
+                    });
+  }
+  /// Counts a read that its caller has repeated with success.
+  void report_transient_error() { transient_error_handler_(); }
   /// One attempt, without a check.
   template <typename Function>
   void read_unverified(BlockAddress address, const Buffer& destination, Function callback) {
@@ -122,6 +139,8 @@ class DeviceAccess {
                                       const Buffer& data) const;
   [[nodiscard]] static ReadPointer make_read(std::span<const BlockReference> references,
                                              ReadLimits limits);
+  void gather_groups(std::span<const BlockReference> references, std::uint32_t running_blocks,
+                     absl::AnyInvocable<void(Buffer)> callback);
   /// Continues as read_verified would after one operation that has read all blocks into `data`.
   void continue_read(std::span<const BlockReference> references, ReadLimits limits,
                      const Buffer& data, Result<void> result, VerifiedCallback callback);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/random.h"
 
 namespace kobalt::storage {
@@ -14,10 +13,9 @@ constexpr std::uint32_t kMaxCredit = 32;
 }  // namespace
 
 std::optional<Buffer> BlockCache::find_block(const BlockId& id, Version version,
-                                             std::uint32_t checksum) {
+                                             absl::FunctionRef<bool(const Buffer&)> is_valid) {
   Slot* slot = find_slot(id);
-  if (slot == nullptr || slot->version != version ||
-      compute_crc32c(slot->data.get_span()) != checksum) {
+  if (slot == nullptr || slot->version != version || !is_valid(slot->data)) {
     return std::nullopt;
   }
   slot->credit = std::min(slot->credit + kCreditPerHit, kMaxCredit);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -22,8 +24,9 @@ class BlockCache {
 
   explicit BlockCache(std::uint64_t max_block_count) : max_block_count_(max_block_count) {}
 
-  /// Returns nothing unless the block is cached with `version` and its data matches `checksum`.
-  std::optional<Buffer> find_block(const BlockId& id, Version version, std::uint32_t checksum);
+  /// Returns nothing unless the block is cached with `version` and `is_valid` accepts its data.
+  std::optional<Buffer> find_block(const BlockId& id, Version version,
+                                   absl::FunctionRef<bool(const Buffer&)> is_valid);
   /// Call it after a miss. It may share `data`, which is one block that nothing modifies.
   void insert_block(const BlockId& id, Version version, const Buffer& data);
   /// Copies `data` if some version of the block is cached.

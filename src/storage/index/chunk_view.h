@@ -91,6 +91,10 @@ class LayerCursor {
   const IndexEntry& find_block(std::uint32_t block);
   /// Like find_block, but ignores the overlay.
   const IndexEntry& find_block_in_page(std::uint32_t block);
+  /// Returns whether `entry`, the last result, stands for one in a page that is lost or skipped.
+  [[nodiscard]] bool is_skipped(const IndexEntry& entry) const {
+    return &entry == &placeholder_ && entry.is_unresolved != 0;
+  }
 
  private:
   void enter_page(BlockReference reference, std::uint32_t block);

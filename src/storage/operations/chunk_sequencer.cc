@@ -62,7 +62,9 @@ void ChunkSequencer::store_loaded_pages(ChunkQueue& queue, const Buffer& data) {
   const ChunkKey& key = queue.key;
   BadBlockSet& bad_blocks = context_.damage.get_bad_blocks();
   // Maintenance and repair visit each chunk once, and must not displace the guests' pages.
-  const bool is_scan = queue.operations.front().resolution == Resolution::kRequired;
+  const ChunkOperation& operation = queue.operations.front();
+  const bool is_scan =
+      operation.resolution == Resolution::kRequired || operation.share.is_background;
   SlotMask lost_slots;
   queue.loaded_pages.reserve(queue.loaded_pages.size() + queue.missing_pages.size());
   for (std::size_t index = 0; index < queue.missing_pages.size(); ++index) {
@@ -80,6 +82,7 @@ void ChunkSequencer::store_loaded_pages(ChunkQueue& queue, const Buffer& data) {
     if (!is_scan || kind == PageKind::kLayers || !context_.page_cache.is_nearly_full()) {
       context_.page_cache.offer_page(*page);
     }
+    is_scan ? context_.read_index.add_page(*page) : context_.read_index.offer_page(*page);
     queue.loaded_pages.push_back(std::move(*page));
   }
   if (lost_slots.none() || is_mutated("store_ignores_lost_page")) {

@@ -6,6 +6,7 @@
 
 #include "base/fragment_blocks.h"
 #include "base/mutation.h"
+#include "base/omitted_versions.h"
 #include "storage/device/prefetch.h"
 #include "storage/index/merge_rules.h"
 
@@ -89,10 +90,22 @@ struct FragmentReader::Read {
   BlockReference awaited_page;
   std::unique_ptr<Prefetch> prefetch;
   TimePoint prefetch_time;
+  /// Whether `references` have the check values of combine_check_values, and `fragment` has no
+  /// checksums yet.
+  bool has_combined_checks = false;
+  bool is_repeated = false;
 
   [[nodiscard]] SlotId get_slot_id() const { return {key, range.first_block / kBlocksPerSlot}; }
   [[nodiscard]] bool is_cacheable() const {
-    return mode == ReadMode::kWithCachedData && range.block_count == 1 && !references.empty();
+    return (mode == ReadMode::kWithCachedData || mode == ReadMode::kWithOptionalVersions) &&
+           range.block_count == 1 && !references.empty();
+  }
+  /// Identifies the content of a cacheable block. Without a version, its location does.
+  [[nodiscard]] Version get_cache_version() const {
+    constexpr std::uint64_t kAddressFlag = std::uint64_t{1} << 63;
+    const BlockReference block = references.front();
+    return has_combined_checks ? Version{block.checksum, kAddressFlag | block.address}
+                               : fragment.extents.front().version;
   }
 };
 
@@ -108,6 +121,12 @@ void FragmentReader::read_fragment(const ChunkKey& key, const LayerSet& layers, 
       estimate_cost(data_blocks, range.block_count), io.is_background,
       estimate_cost(std::min(data_blocks, read->max_running_blocks), range.block_count)};
   read->share = share;
+  submit_read(std::move(read));
+}
+
+void FragmentReader::submit_read(std::unique_ptr<Read> read) {
+  const ChunkKey key = read->key;
+  const DeviceShare share = read->share;
   auto execute = [this, read = std::move(read)](ChunkView* view) mutable {
     if (view == nullptr || prepare_read(*read, *view)) {
       read_when_durable(std::move(read));
@@ -125,13 +144,18 @@ bool FragmentReader::prepare_read(Read& read, ChunkView& view) {
   } else if (view.is_damaged() && read.mode != ReadMode::kSurvivingData) {
     read.admission = make_damage_error(*view.get_chunk());
   } else if (view.get_chunk() != nullptr) {
-    resolve_blocks(read, view);
+    read.fragment.seal = view.get_chunk()->attributes.seal;
+    if (read.mode == ReadMode::kWithOptionalVersions && capture_without_pages(read, view)) {
+      return true;
+    }
+    if (view.is_complete()) {
+      resolve_blocks(read, view, false);
+    }
     if (!view.is_complete()) {
       start_prefetch(read, view);
       return false;
     }
     record_hint(read, view);
-    read.fragment.seal = view.get_chunk()->attributes.seal;
     capture_blocks(read);
   }
   return true;
@@ -162,14 +186,20 @@ void FragmentReader::record_hint(const Read& read, ChunkView& view) {
   }
 }
 
-void FragmentReader::resolve_blocks(const Read& read, ChunkView& view) {
-  blocks_.assign(read.range.block_count, IndexEntry{});
+bool FragmentReader::resolve_blocks(const Read& read, ChunkView& view, bool uses_read_index) {
+  const auto clear_blocks = [&] {
+    blocks_.assign(read.range.block_count, IndexEntry{});
+    compact_blocks_.reset();
+  };
+  clear_blocks();
   LayerList layers = view.list_resident_layers();
   const PagedLayers* paged = view.get_chunk()->paged_layers.get();
   if (paged != nullptr) {
-    merge_layers(read, view,
-                 {std::ranges::upper_bound(layers, paged->highest_layer_id, {}, &Layer::layer_id),
-                  layers.end()});
+    const auto* first_layer =
+        std::ranges::upper_bound(layers, paged->highest_layer_id, {}, &Layer::layer_id);
+    if (!merge_layers(read, view, {first_layer, layers.cend()}, uses_read_index)) {
+      return false;
+    }
     for (std::uint32_t index = 0; index < blocks_.size(); ++index) {
       if (paged->highest_version > blocks_[index].get_version() &&
           is_present(paged->presence, read.range.first_block + index)) {
@@ -178,16 +208,20 @@ void FragmentReader::resolve_blocks(const Read& read, ChunkView& view) {
       }
     }
   }
-  if (view.is_complete()) {
-    merge_layers(read, view, layers);
+  if (paged != nullptr && uses_read_index) {
+    // A compact entry would be incomparable with itself.
+    clear_blocks();
   }
+  return view.is_complete() && merge_layers(read, view, layers, uses_read_index);
 }
 
-void FragmentReader::merge_layers(const Read& read, ChunkView& view,
-                                  std::span<const Layer* const> layers) {
+bool FragmentReader::merge_layers(const Read& read, ChunkView& view,
+                                  std::span<const Layer* const> layers, bool uses_read_index) {
   // Upper layers normally have the higher versions, so that lower ones need no lookup.
   for (const Layer* layer : std::views::reverse(layers)) {
-    LayerCursor cursor(view, layer);
+    LayerCursor cursor(view, layer, uses_read_index ? PageAccess::kCachedOnly : PageAccess::kLoad);
+    const CompactPage* page = nullptr;
+    std::uint32_t page_slot = kSlotCount;
     for (std::uint32_t index = 0; index < blocks_.size(); ++index) {
       const std::uint32_t block = read.range.first_block + index;
       const Version version = blocks_[index].get_version();
@@ -197,11 +231,102 @@ void FragmentReader::merge_layers(const Read& read, ChunkView& view,
       if (!read.layers.contains(layer->layer_id)) {
         break;
       }
-      if (const IndexEntry& entry = cursor.find_block(block); entry.get_version() > version) {
+      const IndexEntry& entry = cursor.find_block(block);
+      if (uses_read_index && cursor.is_skipped(entry)) {
+        if (const std::uint32_t slot = block / kBlocksPerSlot;
+            std::exchange(page_slot, slot) != slot) {
+          page = context_.read_index.find_page(layer->pages[slot]);
+        }
+        if (!merge_compact_entry(page, block, index)) {
+          return false;
+        }
+      } else if (entry.get_version() > version) {
+        if (compact_blocks_[index]) {
+          return false;
+        }
         blocks_[index] = entry;
       }
     }
   }
+  return true;
+}
+
+bool FragmentReader::merge_compact_entry(const CompactPage* page, std::uint32_t block,
+                                         std::uint32_t index) {
+  if (page == nullptr) {
+    return false;
+  }
+  const IndexEntry entry = page->get_entry(block);
+  if (entry.kind == EntryKind::kAbsent) {
+    return true;
+  }
+  // Its version is only a lower bound, so it cannot be compared with another layer's.
+  const bool is_first = blocks_[index].kind == EntryKind::kAbsent;
+  blocks_[index] = entry;
+  compact_blocks_.set(index);
+  return is_first && is_entry_valid(entry, context_.state.superblock.geometry);
+}
+
+bool FragmentReader::capture_without_pages(Read& read, ChunkView& view) {
+  if (context_.read_index.get_size_bytes() == 0 || read.prefetch ||
+      !resolve_blocks(read, view, true)) {
+    return false;
+  }
+  if (compact_blocks_.none()) {
+    capture_blocks(read);
+    return true;
+  }
+  for (std::uint32_t index = 0; index < blocks_.size(); ++index) {
+    // Only DamageTracker can find that a bad block is readable again.
+    const IndexEntry& entry = blocks_[index];
+    if (entry.kind == EntryKind::kUnknown ||
+        (entry.kind == EntryKind::kData && !compact_blocks_[index] && entry.get_hash() == 0) ||
+        context_.damage.get_bad_blocks().contains_address(entry.address)) {
+      return false;
+    }
+  }
+  read.has_combined_checks = true;
+  read.fragment.seal = view.get_chunk()->attributes.highest_version;
+  for (std::uint32_t index = 0; index < blocks_.size(); ++index) {
+    const IndexEntry& entry = blocks_[index];
+    if (entry.kind == EntryKind::kData) {
+      // The hash of a compact entry is 0.
+      read.references.push_back(
+          {entry.address, true, combine_check_values(entry.get_hash(), entry.checksum)});
+    }
+    if (entry.kind != EntryKind::kAbsent) {
+      append_extent_block(
+          read.fragment, read.range.first_block + index,
+          entry.kind == EntryKind::kData ? BlockContent::kData : BlockContent::kZero,
+          kOmittedVersion);
+    }
+  }
+  return true;
+}
+
+bool FragmentReader::verify_combined_checks(Read& read, const Buffer& data) const {
+  read.fragment.checksums.resize(read.references.size());
+  for (std::size_t index = 0; index < read.references.size(); ++index) {
+    const ByteSpan block = get_block(data, index);
+    const std::uint32_t checksum = read.fragment.checksums[index] = compute_crc32c(block);
+    if (combine_check_values(compute_block_hash(block, context_.state.superblock.format_id),
+                             checksum) != read.references[index].checksum) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void FragmentReader::repeat_with_pages(std::unique_ptr<Read> read) {
+  scheduler_.end_read(read->open_commit_id);
+  scheduler_.finish_transfer(read->key, read->share, read->sample);
+  auto repetition =
+      std::make_unique<Read>(read->key, std::move(read->layers), read->range, ReadMode::kWithData,
+                             TimePoint::max(), std::move(read->callback));
+  repetition->max_running_blocks = read->max_running_blocks;
+  repetition->share = read->share;
+  repetition->is_repeated = true;
+  submit_read(std::move(repetition));
 }
 
 void FragmentReader::capture_blocks(Read& read) const {
@@ -223,9 +348,13 @@ void FragmentReader::read_when_durable(std::unique_ptr<Read> read) {
   const ChunkKey key = read->key;
   const BlockRange range = read->range;
   if (read->is_cacheable()) {
+    const auto is_valid = [&](const Buffer& data) {
+      return read->has_combined_checks
+                 ? verify_combined_checks(*read, data)
+                 : compute_crc32c(data.get_span()) == read->fragment.checksums.front();
+    };
     if (std::optional<Buffer> data = context_.block_cache.find_block(
-            {key, range.first_block}, read->fragment.extents.front().version,
-            read->fragment.checksums.front())) {
+            {key, range.first_block}, read->get_cache_version(), is_valid)) {
       read->fragment.data = std::move(*data);
       read->references.clear();
     }
@@ -275,14 +404,27 @@ void FragmentReader::read_data(std::unique_ptr<Read> read) {
   const std::uint32_t max_running_blocks = read->max_running_blocks;
   const auto step_count =
       static_cast<std::uint32_t>((references.size() - 1) / max_running_blocks + 1);
-  context_.damage.read_blocks(
-      references, max_running_blocks,
-      [this, step_count, start_time = context_.loop.get_time(),
-       read = std::move(read)](VerifiedBlocks&& blocks) {
-        read->sample =
-            LatencySample{.latency = (context_.loop.get_time() - start_time) / step_count};
-        finish_read(*read, std::move(blocks));
-      });
+  const auto take_sample = [this, step_count, start_time = context_.loop.get_time()] {
+    return LatencySample{.latency = (context_.loop.get_time() - start_time) / step_count};
+  };
+  if (read->has_combined_checks) {
+    context_.device.gather_unverified(
+        references, max_running_blocks,
+        [this, take_sample, read = std::move(read)](Buffer&& data) mutable {
+          read->sample = take_sample();
+          if (!data.empty() && verify_combined_checks(*read, data)) {
+            finish_read(*read, {std::move(data)});
+          } else {
+            repeat_with_pages(std::move(read));
+          }
+        });
+    return;
+  }
+  context_.damage.read_blocks(references, max_running_blocks,
+                              [this, take_sample, read = std::move(read)](VerifiedBlocks&& blocks) {
+                                read->sample = take_sample();
+                                finish_read(*read, std::move(blocks));
+                              });
 }
 
 void FragmentReader::finish_read(Read& read, VerifiedBlocks&& blocks) {
@@ -291,8 +433,11 @@ void FragmentReader::finish_read(Read& read, VerifiedBlocks&& blocks) {
     read.fragment = remove_bad_blocks(read.fragment, blocks.bad_blocks);
   }
   if (read.is_cacheable() && blocks.bad_blocks.empty()) {
-    context_.block_cache.insert_block({read.key, read.range.first_block},
-                                      read.fragment.extents.front().version, read.fragment.data);
+    context_.block_cache.insert_block({read.key, read.range.first_block}, read.get_cache_version(),
+                                      read.fragment.data);
+  }
+  if (read.is_repeated && blocks.bad_blocks.empty() && !blocks.read_error) {
+    context_.device.report_transient_error();
   }
   scheduler_.end_read(read.open_commit_id);
   if (const std::optional<Error>& failure = context_.pipeline.get_failure()) {

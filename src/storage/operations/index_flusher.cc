@@ -34,16 +34,22 @@ bool copy_dense_page(ChunkView& view, const Layer& layer, std::uint32_t slot, In
   return false;
 }
 
+/// Returns the entries of `overlay` that intersect the slot.
+std::span<const IndexEntry> select_slot_entries(std::span<const IndexEntry> overlay,
+                                                std::uint32_t slot) {
+  const BlockRange range = get_slot_range(slot);
+  const std::span<const IndexEntry> suffix = skip_entries_before(overlay, range.first_block);
+  return {suffix.begin(), std::ranges::find_if(suffix, [&](const IndexEntry& entry) {
+            return entry.range.first_block >= range.get_end_block();
+          })};
+}
+
 /// The common case, at a tenth of the cost: the slot is to have one entry per block, each from the
 /// overlay or from a page that has one too. Returns whether `page` has been set to those.
 bool build_dense_page(ChunkView& view, const Layer& layer, std::uint32_t slot, IndexPage& page) {
   const BlockRange range = get_slot_range(slot);
-  const std::span<const IndexEntry> suffix = skip_entries_before(layer.overlay, range.first_block);
-  const auto end = std::ranges::find_if(suffix, [&](const IndexEntry& entry) {
-    return entry.range.first_block >= range.get_end_block() || entry.kind != EntryKind::kData;
-  });
-  const std::span entries(suffix.begin(), end);
-  if ((end != suffix.end() && end->range.first_block < range.get_end_block()) ||
+  const std::span<const IndexEntry> entries = select_slot_entries(layer.overlay, slot);
+  if (std::ranges::count(entries, EntryKind::kData, &IndexEntry::kind) < std::ssize(entries) ||
       (entries.size() < kBlocksPerSlot && !copy_dense_page(view, layer, slot, page))) {
     return false;
   }
@@ -200,6 +206,8 @@ bool IndexFlusher::flush_layer(ChunkView& view, const Layer& layer, SlotMask slo
   LayerUpdate update = layer.make_update();
   update.replaced_slots = slots;
   context_.make_layer_resident(view, update.layer_id);
+  const std::span<const IndexEntry> overlay =
+      context_.find_layer(attributes.key, update.layer_id)->overlay;
   const std::vector<BlockReference> references =
       context_.pipeline.write_metadata_blocks(blocks.slice(0, pages.size() * kBlockBytes));
   for (std::size_t index = 0; index < pages.size(); ++index) {
@@ -211,20 +219,22 @@ bool IndexFlusher::flush_layer(ChunkView& view, const Layer& layer, SlotMask slo
     const auto first_slot =
         static_cast<std::uint32_t>(std::countr_zero(pages[index].slots.to_ulong()));
     replace_in_caches({attributes.key, first_slot}, old_pages[first_slot],
-                      {references[index], blocks.slice(index * kBlockBytes, kBlockBytes)});
+                      {references[index], blocks.slice(index * kBlockBytes, kBlockBytes)},
+                      select_slot_entries(overlay, first_slot));
   }
   context_.update_chunk({attributes, update}, BlockOrigin::kWritten);
   return true;
 }
 
 void IndexFlusher::replace_in_caches(const SlotId& slot_id, BlockReference old_page,
-                                     const Page& page) {
+                                     const Page& page, std::span<const IndexEntry> changes) {
   PageCache& cache = context_.page_cache;
   cache.hold_unwritten_page(page, context_.pipeline.get_open_commit_id());
   if (!cache.is_nearly_full() || cache.is_cached(old_page.address)) {
     cache.evict_page(old_page.address);
     cache.insert_page(page);
   }
+  context_.read_index.replace_page(old_page, page, changes);
   if (context_.address_hints.has_page(slot_id, old_page)) {
     context_.address_hints.record_page(slot_id, page);
   }

@@ -30,7 +30,8 @@ class IndexFlusher {
   /// Flushes the layer with the most entries.
   void flush_chunk(ChunkView& view);
   /// Lets `page`, which the open commit writes, inherit the memory that `old_page` has.
-  void replace_in_caches(const SlotId& slot_id, BlockReference old_page, const Page& page);
+  void replace_in_caches(const SlotId& slot_id, BlockReference old_page, const Page& page,
+                         std::span<const IndexEntry> changes);
 
   StoreContext& context_;
   OperationScheduler& scheduler_;

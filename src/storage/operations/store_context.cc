@@ -37,6 +37,7 @@ StoreContext::StoreContext(EventLoop& event_loop, DeviceAccess& device_access,
       reclaimer(state.allocator, damage.get_bad_blocks()),
       policy(state, reclaimer, options, device.is_memory()),
       page_cache(state.superblock.geometry, policy.get_page_cache_bytes()),
+      read_index(options, state.allocator),
       address_hints(policy.get_max_hint_bytes()),
       block_cache(policy.get_max_cached_blocks()),
       pipeline(loop, device, state, options.confirmation_delay, observer) {}
@@ -195,6 +196,7 @@ void StoreContext::free_pages(const PageTable& pages, SlotMask replaced_slots) {
     const SlotMask sharing_slots = get_slots_at_address(pages, address);
     if (address != 0 && (sharing_slots & ~replaced_slots).none()) {
       page_cache.evict_page(address);
+      read_index.erase_page(address);
       append_block(runs, address);
       replaced_slots &= ~sharing_slots;
     }

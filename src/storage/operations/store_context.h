@@ -8,6 +8,7 @@
 #include "storage/index/block_cache.h"
 #include "storage/index/chunk_view.h"
 #include "storage/index/layer_change.h"
+#include "storage/index/read_index.h"
 #include "storage/index/scatter_counter.h"
 #include "storage/space/space_reclaimer.h"
 
@@ -60,6 +61,7 @@ struct StoreContext {
   SpaceReclaimer reclaimer;
   CapacityPolicy policy;
   PageCache page_cache;
+  ReadIndex read_index;
   AddressHints address_hints;
   BlockCache block_cache;
   CommitPipeline pipeline;
