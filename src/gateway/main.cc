@@ -12,6 +12,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/label.h"
 #include "config/cluster_config.h"
 #include "config/decimal_options.h"
 #include "gateway/device/device_sweeper.h"
@@ -207,6 +208,11 @@ Result<void> run_gateway(const Arguments& arguments) {
       });
   if (!config) {
     return forward_error(config);
+  }
+  if (!is_valid_label(arguments.site)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--site needs at most {} bytes of UTF-8, without control characters",
+                      kMaxLabelBytes);
   }
   device::avoid_reclaim_deadlock();
   const std::string name = arguments.name.empty() ? config->gateway_name : arguments.name;

@@ -4,7 +4,15 @@ import collections
 import random
 
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, get_error, run_command, wait_until
+from dev_cluster import (
+    BIN_DIRECTORY,
+    BLOCK_BYTES,
+    CHUNK_BYTES,
+    MIB,
+    get_error,
+    run_command,
+    wait_until,
+)
 from verified_load import OLD_BLOCK, connect_nbd, read_range, write_range
 
 VOLUME_BYTES = 32 * MIB
@@ -186,3 +194,11 @@ def test_rack_lies_in_one_site(unstarted_cluster, start_cluster):
         ("rack-2", "site-2"),
         ("rack-3", "site-1"),
     }
+
+
+def test_gateway_refuses_an_invalid_site(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, partitions=16)
+    gateway = [BIN_DIRECTORY / "kobalt-gateway", "--config", cluster.config_path]
+    for site in ["east\n", "x" * 256]:
+        process = run_command(*gateway, "--name=gateway-1", f"--site={site}", check=False)
+        assert "--site needs at most 255 bytes" in get_error(process)
