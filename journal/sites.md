@@ -43,7 +43,7 @@ A quorum is a majority of the servers, so sites of 4, 2 and 2 servers lose it wi
 | Fewer voters in the large site | A recovery waits for the voters and exchanges their ids. Data holders outside that set would be a new case. Rejected. |
 | Voters that a majority does not count (chosen) | Only the counting changes. The list is part of the commit sets, so it changes by the same rule as they do, and any two majorities of one set still intersect. |
 
-That is the existing protocol on a smaller set, so it has no new model. The mutation `sites_count_every_voter` shows that the simulator needs it.
+That is the existing protocol on a smaller set, which `spec/commit_sets.pml` checks. The mutation `sites_count_every_voter` shows that the simulator needs it.
 Two sites get no such rule: whichever is favoured, the other's loss stalls partitions anyway.
 
 ## Rebuilds
@@ -91,3 +91,18 @@ Further pools should therefore default to 32,768 partitions, which still gives e
 attached 3.3 s after the loss. Its latencies say nothing: the longest I/O took 9.0 s, and the p99 of the control, which stores nothing, was 1.5 s.
 
 Monitors have no site, so no finding says that one site has most of the etcd members.
+
+## Independent test
+
+- **Intersection.** Every majority is counted by `has_voter_majority` on stored sets, so `uncounted_ids` changes like any other part of them. The one other count,
+  in the migration, precedes any label. With uncounted voters the counted ones are odd in number, so the rule for exactly half never applies.
+  `spec/commit_sets.pml` lets each change alter the counted voters beside a stale term or a recovery. `recover_without_largest_site` checks that the large site alone
+  neither commits nor proves an archive, and `random_sites` combines unequal sites and relabelling with the other random faults. None found a defect.
+- **The price of the rule.** With sites of 10, 1 and 1 servers, three voters count, so two simultaneous failures can end the quorum. They must be in two sites.
+- **A site of one server.** In two sites of four servers, 42% full, I restarted one with a misspelt label. It went from 96 to 209 of 256 partitions and to 85%. After
+  160 MiB more, written at full speed, 12 of its partitions were incomplete while it shed others. With the right label the cluster stayed healthy. The guest saw no error.
+  `critical_domain` named a large site, so only the fill points to that server. This is the planner's rule, and it is unchanged.
+  Such a server is also a whole site when it dies, so only `server remove` rebuilds it. The simulated operator now runs that command.
+- **Labels.** The gateway accepted any `--site`. It now refuses what a server's registration refuses.
+- **The leader's fan-out** was only read, and run under `random_sites`. A heartbeat's reply can repeat a growing range of deleted ids, for which the server then starts the same
+  deletion several times. That is harmless but for the work.

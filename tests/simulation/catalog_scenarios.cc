@@ -119,6 +119,44 @@ void recover_with_outdated_witness(Scheduler& scheduler) {
   require_recent_volume(simulation);
 }
 
+/// Site "a" has five of nine voters, and the other four are a quorum. So its five must be none.
+void recover_without_largest_site(Scheduler& scheduler) {
+  Parameters parameters = generate_catalog_parameters(scheduler, 9);
+  parameters.server_sites = {"a", "b", "c", "a", "b", "c", "a", "a", "a"};
+  Simulation simulation(scheduler, parameters);
+  Cluster& cluster = simulation.cluster;
+  const auto set_power = [&](bool is_in_largest_site, bool is_on) {
+    for (ServerNode& server : cluster.get_servers()) {
+      if ((parameters.server_sites[server.get_server_id() - 1] == "a") == is_in_largest_site) {
+        is_on ? server.start_process() : server.lose_power();
+      }
+    }
+  };
+  scheduler.run_for(5s);
+  set_power(false, false);
+  require_condition(!try_creation(simulation, "waiting"), "the largest site alone cannot commit");
+  set_power(false, true);
+  cluster.wait_until_healthy();
+  scheduler.run_for(5s);
+
+  set_power(true, false);
+  cluster.get_operator().create_volume("recent", kChunkBytes);
+  set_power(false, false);
+  cluster.get_etcd().restore_entries({});
+  restart_monitors(simulation);
+  set_power(true, true);
+  require_condition(!confirm_recovery(simulation, false).was_recovered(),
+                    "the largest site alone proves no archive");
+  set_power(true, false);
+  restart_monitors(simulation);
+  set_power(false, true);
+  require_condition(confirm_recovery(simulation, false).was_recovered(),
+                    "the other sites prove their archive");
+  require_condition(!cluster.get_operator().fetch_volume("recent").is_unverified(),
+                    "the recovery loses nothing");
+  simulation.require_convergence();
+}
+
 void adopt_later_archive(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 3));
   OperatorNode& operator_node = simulation.cluster.get_operator();
@@ -468,6 +506,7 @@ std::vector<Scenario> list_catalog_scenarios() {
           {"restore_etcd_and_disk", restore_etcd_and_disk},
           {"recover_without_latest_archive", recover_without_latest_archive},
           {"recover_with_outdated_witness", recover_with_outdated_witness},
+          {"recover_without_largest_site", recover_without_largest_site},
           {"adopt_later_archive", adopt_later_archive},
           {"start_blank_server_in_empty_etcd", start_blank_server_in_empty_etcd},
           {"start_round_after_recovery", start_round_after_recovery},

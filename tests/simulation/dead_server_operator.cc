@@ -38,6 +38,10 @@ void DeadServerOperator::poll_status() {
           if (status && server.is_retired() &&
               is_awaited(*status, fmt::format("server {}", server.get_server_id()))) {
             give_up_server(simulation_, server);
+          } else if (status && server.is_retired() && has_finding(*status, "site_down")) {
+            // The monitors do not rebuild a whole site by themselves, even one of a single server.
+            simulation_.cluster.request_membership(server.get_server_id(),
+                                                   proto::MEMBERSHIP_REMOVING);
           }
         }
         if (status) {

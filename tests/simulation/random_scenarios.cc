@@ -21,15 +21,33 @@ using namespace std::chrono_literals;
 constexpr double kAnotherRoundProbability = 0.15;
 constexpr double kGatewayProbability = 0.15;
 
+using Sites = std::vector<std::string>;
+
+/// In most of these layouts, one site has so many voters that a majority does not count them all.
+Sites choose_sites(Random& random) {
+  Sites sites;
+  for (const char letter : random.choose_value<std::string_view>(
+           {"abcaaaaaa", "aaabcaaaa", "abcabcaaa", "abcdaaaaa", "abc", "ab"})) {
+    sites.emplace_back(1, letter);
+  }
+  return sites;
+}
+
 void run_faults(Simulation& simulation, DamageLimit damage_limit) {
+  // Each server that restarts takes its site from the new layout.
+  if (Sites& sites = simulation.environment.parameters.server_sites;
+      !sites.empty() && simulation.random.generate_bool(0.3)) {
+    sites = choose_sites(simulation.random);
+  }
   simulation.workload.start_load();
   const FaultSchedule schedule(simulation, damage_limit);
   simulation.scheduler.run_for(simulation.random.generate_duration(2s, 10s));
 }
 
-void run_recoverable_faults(Scheduler& scheduler) {
+void run_recoverable_faults(Scheduler& scheduler, const Sites& sites) {
   Random& random = scheduler.get_random();
   Parameters parameters = choose_initial_release(random, generate_parameters(random));
+  parameters.server_sites = sites;
   // A copy of `random` decides, so that the other draws do not depend on it.
   const bool has_gateways = parameters.initial_release == kCurrentVersion &&
                             Random(random).generate_bool(kGatewayProbability);
@@ -55,8 +73,10 @@ void run_recoverable_faults(Scheduler& scheduler) {
   } while (random.generate_bool(kAnotherRoundProbability));
 }
 
-void run_accepted_losses(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, 8));
+void run_accepted_losses(Scheduler& scheduler, const Sites& sites) {
+  Parameters parameters = generate_one_partition_parameters(scheduler, 8);
+  parameters.server_sites = sites;
+  Simulation simulation(scheduler, parameters);
   simulation.workload.cover_volumes(OperationKind::kWrite);
   run_faults(simulation, DamageLimit::kOneServer);
   simulation.require_convergence();
@@ -113,10 +133,11 @@ void run_faults_with_snapshots(Scheduler& scheduler) {
 
 /// Changes the catalog while servers and monitors are down, and then restores or erases etcd. No
 /// disk is damaged after the backup, so the recovery must lose nothing.
-void run_etcd_losses(Scheduler& scheduler) {
+void run_etcd_losses(Scheduler& scheduler, const Sites& sites) {
   Random& random = scheduler.get_random();
   Parameters parameters = generate_parameters(random);
   parameters.server_count = random.choose_value({3, 4, 6, 9});
+  parameters.server_sites = sites;
   parameters.monitor.generation_page_size = random.choose_value({1, 2});
   Simulation simulation(scheduler, parameters);
   StallChecker stall_checker(simulation);
@@ -162,26 +183,35 @@ void run_any_faults(Scheduler& scheduler) {
   } else if (fraction < 0.22) {
     run_faults_with_snapshots(scheduler);
   } else if (fraction < 0.27) {
-    run_etcd_losses(scheduler);
+    run_etcd_losses(scheduler, {});
   } else if (fraction >= 0.97) {
     run_long_wait(scheduler);
   } else {
-    run_recoverable_faults(scheduler);
+    run_recoverable_faults(scheduler, {});
   }
+}
+
+void run_faults_with_sites(Scheduler& scheduler) {
+  Random& random = scheduler.get_random();
+  const Sites sites = choose_sites(random);
+  random.choose_value({run_recoverable_faults, run_etcd_losses, run_accepted_losses})(scheduler,
+                                                                                      sites);
 }
 
 }  // namespace
 
 std::vector<Scenario> list_random_scenarios() {
-  return {{"random", run_any_faults},
-          {"random_unlimited_damage", run_unlimited_damage},
-          {"random_snapshots", run_faults_with_snapshots},
-          {"random_etcd_losses", run_etcd_losses},
-          {"random_accepted_losses", run_accepted_losses},
-          {"random_outdated_archives", run_outdated_archives},
-          {"random_awaited_members", run_long_wait},
-          {"random_long_power_cuts", run_long_power_cuts},
-          {"random_full_disks", run_faults_on_full_disks}};
+  return {
+      {"random", run_any_faults},
+      {"random_unlimited_damage", run_unlimited_damage},
+      {"random_snapshots", run_faults_with_snapshots},
+      {"random_etcd_losses", [](Scheduler& scheduler) { run_etcd_losses(scheduler, {}); }},
+      {"random_accepted_losses", [](Scheduler& scheduler) { run_accepted_losses(scheduler, {}); }},
+      {"random_sites", run_faults_with_sites},
+      {"random_outdated_archives", run_outdated_archives},
+      {"random_awaited_members", run_long_wait},
+      {"random_long_power_cuts", run_long_power_cuts},
+      {"random_full_disks", run_faults_on_full_disks}};
 }
 
 }  // namespace kobalt

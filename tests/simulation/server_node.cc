@@ -63,8 +63,8 @@ void ServerNode::start_components(const RpcContext& context) {
   if (const std::size_t rack_count = environment.parameters.rack_count; rack_count > 0) {
     options.rack = fmt::format("rack-{}", server_id_ % rack_count);
   }
-  if (!environment.parameters.server_sites.empty()) {
-    options.site = environment.parameters.server_sites.at(server_id_ - 1);
+  if (const std::vector<std::string>& sites = environment.parameters.server_sites; !sites.empty()) {
+    options.site = sites[(server_id_ - 1) % sites.size()];
   }
   options.monitor_addresses = environment.monitor_addresses;
   for (std::size_t index = 0; index < disks_.size(); ++index) {

@@ -53,6 +53,10 @@ bool is_witness(const proto::CommitSets& sets, ServerId server_id) {
 
 bool has_voter_majority(const proto::CommitSets& sets, ServerPredicate is_member,
                         bool accepts_half) {
+  if (is_mutated("sites_accept_majority_of_all_voters") &&
+      2 * absl::c_count_if(sets.voter_ids(), is_member) > sets.voter_ids_size()) {
+    return true;
+  }
   const auto member_count = absl::c_count_if(sets.voter_ids(), is_member) -
                             absl::c_count_if(sets.uncounted_ids(), is_member);
   const int counted_size = sets.voter_ids_size() - sets.uncounted_ids_size();
