@@ -12,6 +12,10 @@ constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr int kOperationTimeoutFactor = 4;
 /// A transfer of this size takes a disk about as long as a small operation.
 constexpr std::size_t kBytesPerCost = 256 * kKiB;
+/// Both are below the latency at which the monitors call a disk slow.
+constexpr Duration kSuspiciousLatency = std::chrono::milliseconds(12);
+constexpr Duration kStallTimerInterval = std::chrono::milliseconds(4);
+constexpr Duration kStallWatchDuration = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -21,7 +25,8 @@ WatchedDevice::WatchedDevice(EventLoop& loop, std::unique_ptr<BlockDevice> devic
       device_(std::move(device)),
       timeout_(timeout),
       handlers_(std::move(handlers)),
-      check_timer_(loop) {
+      check_timer_(loop),
+      stall_timer_(loop) {
   check_timer_.start(kCheckInterval, [this] { check_progress(); });
 }
 
@@ -74,18 +79,19 @@ Callback<void> WatchedDevice::track_operation(std::size_t size_bytes, Callback<v
   }
   const bool was_idle = is_idle();
   if (was_idle) {
-    progress_time_ = loop_.get_time();
+    progress_time_ = get_unstalled_time();
     progress_running_time_ = running_time_;
   }
   const auto cost = static_cast<std::uint32_t>((size_bytes + kBytesPerCost - 1) / kBytesPerCost);
-  const std::size_t index =
-      operations_.add_value({std::move(callback), loop_.get_time(), running_time_, cost, was_idle});
+  const std::size_t index = operations_.add_value(
+      {std::move(callback), get_unstalled_time(), running_time_, cost, was_idle});
+  watch_for_stall();
   return [this, index](Result<void> result) { finish_operation(index, std::move(result)); };
 }
 
 void WatchedDevice::finish_operation(std::size_t index, Result<void> result) {
   Operation operation = operations_.take_value(index);
-  const TimePoint now = loop_.get_time();
+  const TimePoint now = get_unstalled_time();
   if (operation.cost > 0) {
     busy_sum_.time += now - progress_time_;
     busy_sum_.cost += operation.cost;
@@ -95,12 +101,29 @@ void WatchedDevice::finish_operation(std::size_t index, Result<void> result) {
     }
   }
   if (result) {
-    completion_time_ = now;
+    completion_time_ = loop_.get_time();
   }
   progress_time_ = now;
   progress_running_time_ = running_time_;
   if (operation.callback) {
     operation.callback(std::move(result));
+  }
+}
+
+TimePoint WatchedDevice::get_unstalled_time() const {
+  const TimePoint now = loop_.get_time();
+  return (stall_timer_.is_pending() ? std::min(now, stall_timer_due_time_) : now) -
+         total_stall_time_;
+}
+
+void WatchedDevice::watch_for_stall() {
+  if (running_time_ < stall_watch_end_time_ && !stall_timer_.is_pending() && !is_idle() &&
+      !is_disconnected_) {
+    stall_timer_due_time_ = loop_.get_time() + kStallTimerInterval;
+    stall_timer_.start(kStallTimerInterval, [this] {
+      total_stall_time_ += std::max(loop_.get_time() - stall_timer_due_time_, Duration());
+      watch_for_stall();
+    });
   }
 }
 
@@ -120,6 +143,9 @@ void WatchedDevice::check_progress() {
   if (busy_sum_.cost > 0) {
     latency_ = std::max(std::exchange(busy_sum_, {}).get_mean(),
                         std::exchange(unqueued_sum_, {}).get_mean());
+  }
+  if (latency_ > kSuspiciousLatency) {
+    stall_watch_end_time_ = running_time_ + kStallWatchDuration;
   }
   latency_ = std::max(latency_, stall_time - kCheckInterval);
   if (is_idle() && get_size_bytes() >= kBlockBytes) {

@@ -43,7 +43,7 @@ class WatchedDevice final : public BlockDevice {
   [[nodiscard]] bool is_idle() const { return operations_.get_used_count() == 0; }
 
   /// Returns the recent time of a small read or write. Queueing does not add to it, so a busy
-  /// device does not appear slower than an idle one.
+  /// device does not appear slower than an idle one. Nor do repeated stalls of the event loop.
   [[nodiscard]] Duration get_latency() const { return latency_; }
   /// Returns the time since the device last completed an operation without an error.
   [[nodiscard]] Duration get_silence() const { return loop_.get_time() - completion_time_; }
@@ -71,6 +71,9 @@ class WatchedDevice final : public BlockDevice {
   void finish_operation(std::size_t index, Result<void> result);
   void fail_operation(Callback<void> callback);
   void check_progress();
+  /// Returns the loop's time without the stalls that `stall_timer_` has seen.
+  [[nodiscard]] TimePoint get_unstalled_time() const;
+  void watch_for_stall();
 
   EventLoop& loop_;
   std::unique_ptr<BlockDevice> device_;
@@ -93,6 +96,13 @@ class WatchedDevice final : public BlockDevice {
   TimeSum unqueued_sum_;
   Duration latency_{};
   Timer check_timer_;
+
+  /// Runs while the device is busy, for some time after it has appeared slow.
+  Timer stall_timer_;
+  TimePoint stall_timer_due_time_;
+  /// On the clock of `running_time_`.
+  Duration stall_watch_end_time_{};
+  Duration total_stall_time_{};
   Lifetime lifetime_;
 };
 

@@ -61,6 +61,24 @@ TEST_F(WatchedDeviceTest, PauseOfProcessIsNoHang) {
   EXPECT_EQ(hang_count, 0);
 }
 
+TEST_F(WatchedDeviceTest, RepeatedStallsOfTheLoopAreNoLatencyButASlowDeviceIs) {
+  const auto run_with_stalls = [&] {
+    for (int count = 0; count < 40; ++count) {
+      loop.set_paused(true);
+      scheduler.run_for(100ms);
+      loop.set_paused(false);
+      scheduler.run_for(10us);
+    }
+  };
+  disk.get_conditions().time_per_operation = 100us;
+  read_repeatedly();
+  run_with_stalls();
+  EXPECT_LT(device.get_latency(), 5ms);
+  disk.get_conditions().time_per_operation = 50ms;
+  scheduler.run_for(3s);
+  EXPECT_GT(device.get_latency(), 45ms);
+}
+
 TEST_F(WatchedDeviceTest, LatencyIsTheSameWhenIdleAndWithDeepQueue) {
   disk.get_conditions().time_per_operation = 10ms;
   for (const int queue_depth : {0, 50}) {
