@@ -280,23 +280,26 @@ void DiskBalancer::begin_move() {
   std::ranges::sort(batch_->partition_ids);
   context_.assignment.begin_move(batch_->partition_ids, *batch_->source, *batch_->target);
   batch_->copier = std::make_unique<PartitionCopier>(
-      batch_->source->get_store(), batch_->target->get_store(), batch_->partition_ids,
-      std::bind_front(fetch_intact_extent, std::cref(context_)));
+      context_.background, batch_->source->get_store(), batch_->target->get_store(),
+      batch_->partition_ids, std::bind_front(fetch_intact_extent, std::cref(context_)));
   copy_differences();
 }
 
 void DiskBalancer::copy_differences() {
-  batch_->copier->copy_differences(continue_with([this](std::uint64_t block_count) {
-    if (batch_->is_locked) {
-      batch_->copier->list_equal_partitions(
-          continue_with([this](std::vector<PartitionId> equal) { commit_move(std::move(equal)); }));
-      return;
-    }
-    if (block_count <= kFinalPassBlocks || ++batch_->pass_count == kMaxPassCount) {
-      lock_batch();
-    }
-    copy_differences();
-  }));
+  // A locked batch does not vote, so guests may wait for it.
+  const Urgency urgency = batch_->is_locked ? Urgency::kGuest : Urgency::kUrgent;
+  batch_->copier->copy_differences(
+      urgency, continue_with([this](std::uint64_t block_count) {
+        if (batch_->is_locked) {
+          batch_->copier->list_equal_partitions(continue_with(
+              [this](std::vector<PartitionId> equal) { commit_move(std::move(equal)); }));
+          return;
+        }
+        if (block_count <= kFinalPassBlocks || ++batch_->pass_count == kMaxPassCount) {
+          lock_batch();
+        }
+        copy_differences();
+      }));
 }
 
 void DiskBalancer::lock_batch() {

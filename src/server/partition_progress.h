@@ -18,7 +18,8 @@ enum class RecoveryState : std::uint8_t {
   kDiskFailed,
 };
 
-/// How an attempt to merge a partition or chunk from one other member ended.
+/// How an attempt to merge a partition or chunk from one other member ended. If its parts end
+/// differently, the highest value counts.
 enum class MergeOutcome : std::uint8_t {
   /// Everything was merged, from a member that was not recovering.
   kMergedFromVoter,

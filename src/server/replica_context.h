@@ -6,8 +6,8 @@
 #include "server/disk/position_tag.h"
 #include "server/holder_reports.h"
 #include "server/partition_table.h"
+#include "server/repair/background_scheduler.h"
 #include "server/repair/mismatch_tally.h"
-#include "server/repair/pacer.h"
 #include "server/repair/peer_pool.h"
 
 namespace kobalt {
@@ -21,7 +21,7 @@ struct ReplicaContext {
   DiskAssignment& assignment;
   PartitionTable& partitions;
   PeerPool& peers;
-  Pacer& pacer;
+  BackgroundScheduler& background;
   MismatchTally& mismatches;
   proto::ServerCounters& counters;
   IoRecorder& recorder;

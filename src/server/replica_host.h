@@ -57,7 +57,7 @@ class ReplicaHost {
   DiskAssignment assignment_;
   PartitionTable partitions_;
   PeerPool peers_;
-  Pacer pacer_;
+  BackgroundScheduler background_;
   MismatchTally mismatches_;
   Lifetime lifetime_;
   ReplicaContext context_;

@@ -36,7 +36,7 @@ void SalvageMerge::start_merges() {
       continue;
     }
     ++running_count_;
-    merge_partition(context_, source.partition_id, source.server_id, Urgency::kUrgent,
+    merge_partition(context_, {source.partition_id, source.server_id, Urgency::kUrgent},
                     lifetime_.guard([this, source](const PartitionMergeResult& result) {
                       --running_count_;
                       // After kCorrupted, every block that the source can read has been merged.

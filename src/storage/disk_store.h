@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,20 @@
 #include "storage/common/store_types.h"
 
 namespace kobalt {
+
+struct ChunkPage {
+  /// In key order.
+  std::vector<ChunkSummary> chunks;
+  /// The first key of the next page, unless this is the last.
+  std::optional<ChunkKey> next_key;
+};
+
+struct CollectionProgress {
+  /// The number of chunks that were folded or deleted.
+  std::size_t chunk_count = 0;
+  /// The first key of the next batch, unless this was the last.
+  std::optional<ChunkKey> next_key;
+};
 
 /// The durable replicas on one disk. A chunk has one seal and one digest, which cover the blocks of
 /// all its layers. A layer exists while it has a block.
@@ -172,14 +187,17 @@ class DiskStore {
   /// A chunk that is left with no layer and no seal disappears. The layers are folded one at a
   /// time, lowest first and each atomically, and later operations may run between them.
   virtual void fold_chunk(const ChunkKey& key, LayerMap layer_map, Callback<void> callback) = 0;
-  /// Folds every chunk of the volume, in pieces that do not delay other operations.
-  virtual void fold_volume(VolumeId volume_id, LayerMap layer_map, Callback<void> callback) = 0;
+  /// Folds one batch of a volume's chunks, from `first_key` on. Without `layer_map` it deletes
+  /// them, as delete_partitions does.
+  virtual void collect_chunks(const ChunkKey& first_key, std::optional<LayerMap> layer_map,
+                              Callback<CollectionProgress> callback) = 0;
 
   /// Returns one summary per key, with digest 0 for a chunk that the store lacks.
   virtual void summarize_chunks(std::vector<ChunkKey> keys,
                                 Callback<std::vector<ChunkSummary>> callback) = 0;
 
-  /// Returns, for each partition, the summaries of its chunks in key order.
+  /// Returns, for each partition, the summaries of its chunks in key order. A long listing takes
+  /// several steps, and so is not as of one instant.
   virtual void list_chunks(std::vector<PartitionId> partition_ids,
                            Callback<std::vector<std::vector<ChunkSummary>>> callback) = 0;
 
@@ -187,6 +205,16 @@ class DiskStore {
   /// of writes that were acknowledged without them.
   virtual void get_partition_digests(std::vector<PartitionId> partition_ids,
                                      Callback<std::vector<Digest>> callback) = 0;
+
+  /// Returns the digests of the partition's buckets (storage/common/bucket_digests.h). Their number
+  /// grows with the partition, and their sum is its digest.
+  virtual void get_bucket_digests(PartitionId partition_id,
+                                  Callback<std::vector<Digest>> callback) = 0;
+
+  /// Returns one page, from `first_key` on, of the chunks whose bucket differs from another copy's
+  /// `bucket_digests`, of which there is at least one. A page that is not the last may be empty.
+  virtual void list_differing_chunks(PartitionId partition_id, std::vector<Digest> bucket_digests,
+                                     const ChunkKey& first_key, Callback<ChunkPage> callback) = 0;
 
   /// Completes when every mutation that was submitted before it is durable or has failed.
   virtual void wait_for_mutations(Callback<void> callback) = 0;
@@ -221,7 +249,6 @@ class DiskStore {
   /// chunks, or some of their layers.
   virtual void delete_partitions(std::vector<PartitionId> partition_ids,
                                  Callback<void> callback) = 0;
-  virtual void delete_volume(VolumeId volume_id, Callback<void> callback) = 0;
 
   /// Atomically replaces the owner's opaque record, of at most 1 MiB. It is durable before any
   /// mutation submitted after this call is. Works on a full disk.

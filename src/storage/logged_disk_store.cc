@@ -157,9 +157,11 @@ class LoggedDiskStore final : public DiskStore {
     }
   }
 
-  void fold_volume(VolumeId volume_id, LayerMap layer_map, Callback<void> callback) override {
+  void collect_chunks(const ChunkKey& first_key, std::optional<LayerMap> layer_map,
+                      Callback<CollectionProgress> callback) override {
     if (check_writable(callback)) {
-      get_store().get_remover().fold_volume(volume_id, std::move(layer_map), std::move(callback));
+      get_store().get_remover().collect_chunks(first_key, std::move(layer_map),
+                                               std::move(callback));
     }
   }
 
@@ -177,6 +179,17 @@ class LoggedDiskStore final : public DiskStore {
                              Callback<std::vector<Digest>> callback) override {
     get_store().get_summary_reader().get_partition_digests(std::move(partition_ids),
                                                            std::move(callback));
+  }
+
+  void get_bucket_digests(PartitionId partition_id,
+                          Callback<std::vector<Digest>> callback) override {
+    get_store().get_summary_reader().get_bucket_digests(partition_id, std::move(callback));
+  }
+
+  void list_differing_chunks(PartitionId partition_id, std::vector<Digest> bucket_digests,
+                             const ChunkKey& first_key, Callback<ChunkPage> callback) override {
+    get_store().get_summary_reader().list_differing_chunks(partition_id, std::move(bucket_digests),
+                                                           first_key, std::move(callback));
   }
 
   void wait_for_mutations(Callback<void> callback) override {
@@ -213,12 +226,6 @@ class LoggedDiskStore final : public DiskStore {
   void delete_partitions(std::vector<PartitionId> partition_ids, Callback<void> callback) override {
     if (check_writable(callback)) {
       get_store().get_remover().delete_partitions(std::move(partition_ids), std::move(callback));
-    }
-  }
-
-  void delete_volume(VolumeId volume_id, Callback<void> callback) override {
-    if (check_writable(callback)) {
-      get_store().get_remover().delete_volume(volume_id, std::move(callback));
     }
   }
 
@@ -260,7 +267,8 @@ class LoggedDiskStore final : public DiskStore {
     return is_valid;
   }
 
-  bool check_writable(Callback<void>& callback) {
+  template <typename Value>
+  bool check_writable(Callback<Value>& callback) {
     const bool is_read_only = get_store().get_context().state.is_read_only;
     if (is_read_only) {
       report_error(make_error(ErrorCode::kFailedPrecondition, "the disk is open only for salvage"),

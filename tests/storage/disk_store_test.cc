@@ -398,7 +398,7 @@ TEST_F(DiskStoreTest, ShortDeletionOvertakesLongOne) {
   }
   ASSERT_TRUE(write_blocks({2, 0}, {0, 1}));
   bool is_deleted = false;
-  get_store().delete_volume(1, [&](Result<void> result) { is_deleted = result.has_value(); });
+  collect_chunks({1}, std::nullopt, [&](Result<void> result) { is_deleted = result.has_value(); });
   ASSERT_TRUE(delete_volume(2));
   EXPECT_THAT(get_store().list_volumes(), ElementsAre(1));
   ASSERT_TRUE(scheduler.run_until([&] { return is_deleted; }));

@@ -48,14 +48,29 @@ Result<ChunkFragment> StoreHarness::read_fragment(const ChunkKey& key, BlockRang
   });
 }
 
+void StoreHarness::collect_chunks(const ChunkKey& first_key,
+                                  const std::optional<LayerMap>& layer_map,
+                                  Callback<void> callback) {
+  get_store().collect_chunks(
+      first_key, layer_map,
+      [this, layer_map,
+       callback = std::move(callback)](const Result<CollectionProgress>& progress) mutable {
+        if (progress && progress->next_key) {
+          collect_chunks(*progress->next_key, layer_map, std::move(callback));
+        } else {
+          callback(progress.map([](const CollectionProgress&) {}));
+        }
+      });
+}
+
 Result<void> StoreHarness::fold_volume(VolumeId volume_id, LayerMap layer_map) {
   return wait_for_result<void>(
-      [&](auto callback) { get_store().fold_volume(volume_id, std::move(layer_map), callback); });
+      [&](auto callback) { collect_chunks({volume_id}, std::move(layer_map), callback); });
 }
 
 Result<void> StoreHarness::delete_volume(VolumeId volume_id) {
   return wait_for_result<void>(
-      [&](auto callback) { get_store().delete_volume(volume_id, callback); });
+      [&](auto callback) { collect_chunks({volume_id}, std::nullopt, callback); });
 }
 
 Result<void> StoreHarness::write_owner_record(std::string record) {

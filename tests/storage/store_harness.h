@@ -47,6 +47,9 @@ class StoreHarness {
     return wait_for_result<Value>(
         [&](auto callback) { (get_store().*method)(arguments..., callback); });
   }
+  /// Repeats DiskStore::collect_chunks until the end of the volume.
+  void collect_chunks(const ChunkKey& first_key, const std::optional<LayerMap>& layer_map,
+                      Callback<void> callback);
   Result<void> upgrade_format() { return call_store<void>(&DiskStore::upgrade_format); }
   Result<void> rewrite_metadata() { return call_store<void>(&DiskStore::rewrite_metadata); }
   Result<ChunkInspection> inspect_chunk(const ChunkKey& key) {

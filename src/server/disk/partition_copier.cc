@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "base/concurrent.h"
+#include "server/repair/differing_chunks.h"
 
 namespace kobalt {
 namespace {
 
 constexpr std::uint16_t kMaxPieceBlocks = 64;
 constexpr std::uint32_t kMaxBlocksInFlight = 128;
+/// The cost, in blocks, of comparing the versions of a chunk.
+constexpr std::size_t kComparisonCost = 4;
 
 }  // namespace
 
@@ -22,51 +25,84 @@ void PartitionCopier::query_both_stores(Query query, Callback<std::vector<Value>
       lifetime_.guard(std::move(callback)));
 }
 
-void PartitionCopier::list_equal_partitions(Callback<std::vector<PartitionId>> callback) {
+template <typename Function>
+auto PartitionCopier::make_continuation(Function function) {
+  return lifetime_.guard([this, function]<typename Value>(Result<Value> result) {
+    result ? function(std::move(*result))
+           : std::exchange(callback_, nullptr)(forward_error(result));
+  });
+}
+
+void PartitionCopier::query_digests(Callback<std::vector<std::vector<Digest>>> callback) {
   query_both_stores<std::vector<Digest>>(
       [&](DiskStore& store, auto finish) {
         store.get_partition_digests(partition_ids_, std::move(finish));
       },
-      [this, callback = std::move(callback)](const auto& result) mutable {
-        callback(result.map([&](const auto& digests) {
-          // The copy would not know of the dropped writes.
-          const std::vector<ListedChunk> dropped = source_.list_chunks_with_dropped_writes();
-          std::vector<PartitionId> equal_partitions;
-          for (std::size_t index = 0; index < partition_ids_.size(); ++index) {
-            if (digests[0][index] == digests[1][index] &&
-                std::ranges::count(dropped, partition_ids_[index], &ListedChunk::partition_id) ==
-                    0) {
-              equal_partitions.push_back(partition_ids_[index]);
-            }
-          }
-          return equal_partitions;
-        }));
-      });
+      std::move(callback));
 }
 
-void PartitionCopier::copy_differences(Callback<std::uint64_t> callback) {
+void PartitionCopier::list_equal_partitions(Callback<std::vector<PartitionId>> callback) {
+  query_digests([this, callback = std::move(callback)](const auto& result) mutable {
+    callback(result.map([&](const auto& digests) {
+      // The copy would not know of the dropped writes.
+      const std::vector<ListedChunk> dropped = source_.list_chunks_with_dropped_writes();
+      std::vector<PartitionId> equal_partitions;
+      for (std::size_t index = 0; index < partition_ids_.size(); ++index) {
+        if (digests[0][index] == digests[1][index] &&
+            std::ranges::count(dropped, partition_ids_[index], &ListedChunk::partition_id) == 0) {
+          equal_partitions.push_back(partition_ids_[index]);
+        }
+      }
+      return equal_partitions;
+    }));
+  });
+}
+
+void PartitionCopier::copy_differences(Urgency urgency, Callback<std::uint64_t> callback) {
+  urgency_ = urgency;
   callback_ = std::move(callback);
   copied_block_count_ = 0;
-  query_both_stores<ChunkLists>(
-      [&](DiskStore& store, auto finish) { store.list_chunks(partition_ids_, std::move(finish)); },
-      [this](const Result<std::vector<ChunkLists>>& lists) {
-        lists ? select_chunks(lists->front(), lists->back())
-              : std::exchange(callback_, nullptr)(forward_error(lists));
-      });
-}
-
-void PartitionCopier::select_chunks(const ChunkLists& source_lists,
-                                    const ChunkLists& target_lists) {
-  for (std::size_t index = 0; index < partition_ids_.size(); ++index) {
-    const std::vector<ChunkSummary>& copies = target_lists[index];
-    for (const ChunkSummary& chunk : source_lists[index]) {
-      const auto copy = std::ranges::lower_bound(copies, chunk.key, {}, &ChunkSummary::key);
-      if (copy == copies.end() || copy->key != chunk.key || copy->digest != chunk.digest) {
-        remaining_chunks_.emplace_back(partition_ids_[index], chunk.key);
+  remaining_pages_.clear();
+  query_digests(make_continuation([this](const std::vector<std::vector<Digest>>& digests) {
+    for (std::size_t index = 0; index < partition_ids_.size(); ++index) {
+      if (digests[0][index] != digests[1][index]) {
+        remaining_pages_.emplace_back(partition_ids_[index], ChunkKey{});
       }
     }
+    compare_next_page();
+  }));
+}
+
+void PartitionCopier::compare_next_page() {
+  std::erase_if(remaining_pages_,
+                [&](const auto& page) { return damaged_partitions_.contains(page.first); });
+  if (remaining_pages_.empty()) {
+    std::exchange(callback_, nullptr)(copied_block_count_);
+    return;
   }
-  copy_next_chunk();
+  target_.get_bucket_digests(
+      remaining_pages_.back().first, make_continuation([this](std::vector<Digest> digests) {
+        const auto& [partition_id, first_key] = remaining_pages_.back();
+        source_.list_differing_chunks(
+            partition_id, std::move(digests), first_key,
+            make_continuation(std::bind_front(&PartitionCopier::select_chunks, this)));
+      }));
+}
+
+void PartitionCopier::select_chunks(ChunkPage page) {
+  const PartitionId partition_id = remaining_pages_.back().first;
+  remaining_pages_.pop_back();
+  if (page.next_key) {
+    remaining_pages_.emplace_back(partition_id, *page.next_key);
+  }
+  select_differing_chunks(
+      target_, std::move(page.chunks),
+      make_continuation([this, partition_id](const std::vector<ChunkSummary>& chunks) {
+        for (const ChunkSummary& chunk : chunks) {
+          remaining_chunks_.emplace_back(partition_id, chunk.key);
+        }
+        copy_next_chunk();
+      }));
 }
 
 void PartitionCopier::copy_next_chunk() {
@@ -75,9 +111,14 @@ void PartitionCopier::copy_next_chunk() {
     remaining_chunks_.pop_back();
   }
   if (remaining_chunks_.empty()) {
-    std::exchange(callback_, nullptr)(copied_block_count_);
-    return;
+    compare_next_page();
+  } else {
+    scheduler_.submit_work(urgency_, kComparisonCost,
+                           lifetime_.guard([this] { compare_layers(); }));
   }
+}
+
+void PartitionCopier::compare_layers() {
   query_both_stores<Layers>(
       [&](DiskStore& store, auto finish) {
         store.read_layers(remaining_chunks_.back().second, std::move(finish));
@@ -122,19 +163,14 @@ void PartitionCopier::select_pieces(const Layers& target_layers) {
 
 void PartitionCopier::copy_next_pieces() {
   std::vector<Piece> pieces;
-  for (std::uint32_t count = 0; count < kMaxBlocksInFlight && !remaining_pieces_.empty();
+  std::uint32_t block_count = 0;
+  for (; block_count < kMaxBlocksInFlight && !remaining_pieces_.empty();
        remaining_pieces_.pop_back()) {
-    count += pieces.emplace_back(remaining_pieces_.back()).range.block_count;
+    block_count += pieces.emplace_back(remaining_pieces_.back()).range.block_count;
   }
   if (!pieces.empty()) {
-    run_concurrently(
-        pieces.size(),
-        [&](std::size_t index, Callback<void> finish) {
-          copy_piece(pieces[index], std::move(finish));
-        },
-        lifetime_.guard([this](const Result<void>& result) {
-          result ? copy_next_pieces() : finish_chunk(result);
-        }));
+    scheduler_.submit_work(urgency_, block_count,
+                           lifetime_.guard([this, pieces] { copy_pieces(pieces); }));
   } else if (needs_seal_) {
     // The data is in place, so the versions suffice. If that of an unknown block is not, the
     // adoption must fail.
@@ -153,6 +189,17 @@ void PartitionCopier::copy_next_pieces() {
   } else {
     finish_chunk({});
   }
+}
+
+void PartitionCopier::copy_pieces(const std::vector<Piece>& pieces) {
+  run_concurrently(
+      pieces.size(),
+      [&](std::size_t index, Callback<void> finish) {
+        copy_piece(pieces[index], std::move(finish));
+      },
+      lifetime_.guard([this](const Result<void>& result) {
+        result ? copy_next_pieces() : finish_chunk(result);
+      }));
 }
 
 void PartitionCopier::copy_piece(const Piece& piece, Callback<void> callback) {

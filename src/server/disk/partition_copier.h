@@ -7,6 +7,7 @@
 
 #include "base/block_table.h"
 #include "base/lifetime.h"
+#include "server/repair/background_scheduler.h"
 #include "storage/disk_store.h"
 
 namespace kobalt {
@@ -21,10 +22,11 @@ class PartitionCopier {
   using ExtentFetcher =
       std::function<void(const ChunkKey&, LayerId, const BlockExtent&, Callback<ChunkFragment>)>;
 
-  /// The stores outlive the copier.
-  PartitionCopier(DiskStore& source, DiskStore& target, std::vector<PartitionId> partition_ids,
-                  ExtentFetcher fetch_extent)
-      : source_(source),
+  /// The stores and the scheduler outlive the copier.
+  PartitionCopier(BackgroundScheduler& scheduler, DiskStore& source, DiskStore& target,
+                  std::vector<PartitionId> partition_ids, ExtentFetcher fetch_extent)
+      : scheduler_(scheduler),
+        source_(source),
         target_(target),
         partition_ids_(std::move(partition_ids)),
         fetch_extent_(std::move(fetch_extent)) {}
@@ -32,13 +34,12 @@ class PartitionCopier {
   /// Copies the chunks that differ, and returns how many blocks that took. It skips a chunk that a
   /// seal changes meanwhile. After a lost slot, or an unknown block that cannot be fetched, it
   /// skips that partition in this and every later call.
-  void copy_differences(Callback<std::uint64_t> callback);
+  void copy_differences(Urgency urgency, Callback<std::uint64_t> callback);
 
   /// Returns the partitions that both stores hold identically.
   void list_equal_partitions(Callback<std::vector<PartitionId>> callback);
 
  private:
-  using ChunkLists = std::vector<std::vector<ChunkSummary>>;
   using Layers = std::vector<ChunkFragment>;
 
   struct Piece {
@@ -49,15 +50,23 @@ class PartitionCopier {
   /// Calls `query(store, callback)` on both stores. `callback` gets the source's value first.
   template <typename Value, typename Query>
   void query_both_stores(Query query, Callback<std::vector<Value>> callback);
-  void select_chunks(const ChunkLists& source_lists, const ChunkLists& target_lists);
+  void query_digests(Callback<std::vector<std::vector<Digest>>> callback);
+  /// Returns a callback that ends the copying on an error, and otherwise passes on the value.
+  template <typename Function>
+  auto make_continuation(Function function);
+  void compare_next_page();
+  void select_chunks(ChunkPage page);
   void copy_next_chunk();
+  void compare_layers();
   void select_pieces(const Layers& target_layers);
   void copy_next_pieces();
+  void copy_pieces(const std::vector<Piece>& pieces);
   void copy_piece(const Piece& piece, Callback<void> callback);
   void store_piece(ChunkFragment blocks, Callback<void> callback);
   void store_fragment(ChunkFragment blocks, Callback<void> callback);
   void finish_chunk(const Result<void>& result);
 
+  BackgroundScheduler& scheduler_;
   DiskStore& source_;
   DiskStore& target_;
   std::vector<PartitionId> partition_ids_;
@@ -66,6 +75,9 @@ class PartitionCopier {
   absl::btree_set<PartitionId> damaged_partitions_;
   Callback<std::uint64_t> callback_;
   std::uint64_t copied_block_count_ = 0;
+  Urgency urgency_ = Urgency::kBackground;
+  /// The partitions that differ, each with the first key of its next page.
+  std::vector<std::pair<PartitionId, ChunkKey>> remaining_pages_;
   /// The last one is being copied.
   std::vector<std::pair<PartitionId, ChunkKey>> remaining_chunks_;
   Layers source_layers_;

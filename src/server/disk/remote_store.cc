@@ -131,8 +131,10 @@ class RemoteStore final : public DiskStore {
   void fold_chunk(const ChunkKey& key, LayerMap layer_map, Callback<void> callback) override {
     submit_operation(&DiskStore::fold_chunk, std::move(callback), key, std::move(layer_map));
   }
-  void fold_volume(VolumeId volume_id, LayerMap layer_map, Callback<void> callback) override {
-    submit_operation(&DiskStore::fold_volume, std::move(callback), volume_id, std::move(layer_map));
+  void collect_chunks(const ChunkKey& first_key, std::optional<LayerMap> layer_map,
+                      Callback<CollectionProgress> callback) override {
+    submit_operation(&DiskStore::collect_chunks, std::move(callback), first_key,
+                     std::move(layer_map));
   }
   void summarize_chunks(std::vector<ChunkKey> keys,
                         Callback<std::vector<ChunkSummary>> callback) override {
@@ -146,6 +148,15 @@ class RemoteStore final : public DiskStore {
                              Callback<std::vector<Digest>> callback) override {
     submit_operation(&DiskStore::get_partition_digests, std::move(callback),
                      std::move(partition_ids));
+  }
+  void get_bucket_digests(PartitionId partition_id,
+                          Callback<std::vector<Digest>> callback) override {
+    submit_operation(&DiskStore::get_bucket_digests, std::move(callback), partition_id);
+  }
+  void list_differing_chunks(PartitionId partition_id, std::vector<Digest> bucket_digests,
+                             const ChunkKey& first_key, Callback<ChunkPage> callback) override {
+    submit_operation(&DiskStore::list_differing_chunks, std::move(callback), partition_id,
+                     std::move(bucket_digests), first_key);
   }
   void wait_for_mutations(Callback<void> callback) override {
     submit_operation(&DiskStore::wait_for_mutations, std::move(callback));
@@ -168,9 +179,6 @@ class RemoteStore final : public DiskStore {
   }
   void delete_partitions(std::vector<PartitionId> partition_ids, Callback<void> callback) override {
     submit_operation(&DiskStore::delete_partitions, std::move(callback), std::move(partition_ids));
-  }
-  void delete_volume(VolumeId volume_id, Callback<void> callback) override {
-    submit_operation(&DiskStore::delete_volume, std::move(callback), volume_id);
   }
   void write_owner_record(std::string record, Callback<void> callback) override {
     submit_operation(&DiskStore::write_owner_record, std::move(callback), std::move(record));

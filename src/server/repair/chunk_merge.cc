@@ -63,7 +63,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
 
   template <typename Function, typename... Arguments>
   void pace_work(std::size_t block_count, Function method, Arguments... arguments) {
-    context_.pacer.submit_work(
+    context_.background.submit_work(
         request_.urgency, block_count,
         std::bind_front(make_continuation(method, arguments...), Result<void>()));
   }

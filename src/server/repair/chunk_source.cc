@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "protocol/messages/layer_codec.h"
-#include "server/repair/chunk_buckets.h"
+#include "server/repair/chunk_id.h"
 
 namespace kobalt {
 namespace {

@@ -153,7 +153,7 @@ void DamageRepairer::start_due_attempts() {
       ++running_count_;
       chunk.is_running = true;
       chunk.attempt_tasks = std::exchange(chunk.waiting_tasks, {});
-      context_.pacer.submit_work(Urgency::kUrgent, 1, [this, key] { inspect_chunk(key); });
+      context_.background.submit_work(Urgency::kUrgent, 1, [this, key] { inspect_chunk(key); });
     }
   }
   if (next_time != TimePoint::max()) {

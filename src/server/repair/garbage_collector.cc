@@ -8,6 +8,9 @@ namespace {
 
 /// A disk's record is written whole, with every commit of the monitors.
 constexpr std::size_t kMaxSavedDeletionBytes = 2048;
+/// The costs, in blocks, of scanning for a batch and of folding or deleting one chunk.
+constexpr std::size_t kBatchCost = 4;
+constexpr std::size_t kChunkCost = 4;
 
 }  // namespace
 
@@ -36,7 +39,7 @@ void GarbageCollector::collect_all_volumes() {
   save_deletions();
   for (const Disk* disk : context_.assignment.get_disks()) {
     for (const VolumeId volume_id : disk->get_store().list_volumes()) {
-      collect_volume(disk->get_store(), volume_id);
+      collect_volume(*disk, volume_id);
     }
   }
 }
@@ -48,19 +51,63 @@ void GarbageCollector::collect_volumes(const std::vector<VolumeId>& volume_ids) 
   save_deletions();
   for (const Disk* disk : context_.assignment.get_disks()) {
     for (const VolumeId volume_id : volume_ids) {
-      collect_volume(disk->get_store(), volume_id);
+      collect_volume(*disk, volume_id);
     }
   }
 }
 
-void GarbageCollector::collect_volume(DiskStore& store, VolumeId volume_id) const {
-  // An error closes the disk, and the work is repeated when it returns.
-  const auto ignore_result = [](const Result<void>& /*result*/) {};
-  if (context_.view.is_deleted(volume_id)) {
-    store.delete_volume(volume_id, ignore_result);
-  } else if (const LayerMap& map = context_.view.get_layer_map(volume_id); !map.rules.empty()) {
-    store.fold_volume(volume_id, map, ignore_result);
+void GarbageCollector::collect_volume(const Disk& disk, VolumeId volume_id) {
+  if (!context_.view.is_deleted(volume_id) &&
+      context_.view.get_layer_map(volume_id).rules.empty()) {
+    return;
   }
+  DiskQueue& queue = queues_[disk.get_index()];
+  const auto [pass, is_new] = queue.passes.try_emplace(volume_id);
+  pass->second.is_repeated = !is_new;
+  if (queue.worker.expired()) {
+    const Worker worker = std::make_shared<std::uint16_t>(disk.get_index());
+    queue.worker = worker;
+    schedule_batch(worker, 1);
+  }
+}
+
+void GarbageCollector::schedule_batch(const Worker& worker, std::size_t block_count) {
+  context_.background.submit_work(Urgency::kBackground, block_count,
+                                  context_.lifetime.guard([this, worker] { start_batch(worker); }));
+}
+
+void GarbageCollector::start_batch(const Worker& worker) {
+  DiskQueue& queue = queues_.at(*worker);
+  const DiskList& disks = context_.assignment.get_disks();
+  const auto disk = std::ranges::find(disks, *worker, &Disk::get_index);
+  // The work is requested again when a disk returns.
+  if (disk == disks.end() || queue.passes.empty()) {
+    queues_.erase(*worker);
+    return;
+  }
+  auto pass = queue.passes.upper_bound(queue.last_volume_id);
+  pass = pass == queue.passes.end() ? queue.passes.begin() : pass;
+  const VolumeId volume_id = queue.last_volume_id = pass->first;
+  pass->second.is_repeated &= pass->second.next_chunk_index > 0;
+  (*disk)->get_store().collect_chunks(
+      {volume_id, pass->second.next_chunk_index},
+      context_.view.is_deleted(volume_id) ? std::nullopt
+                                          : std::optional(context_.view.get_layer_map(volume_id)),
+      context_.lifetime.guard(std::bind_front(&GarbageCollector::finish_batch, this, worker)));
+}
+
+void GarbageCollector::finish_batch(const Worker& worker,
+                                    const Result<CollectionProgress>& progress) {
+  DiskQueue& queue = queues_.at(*worker);
+  Pass& pass = queue.passes.at(queue.last_volume_id);
+  // An error closes the disk.
+  if (progress && progress->next_key) {
+    pass.next_chunk_index = progress->next_key->chunk_index;
+  } else if (!std::exchange(pass, {}).is_repeated) {
+    queue.passes.erase(queue.last_volume_id);
+  }
+  // The batch is paid for afterwards, when its cost is known.
+  schedule_batch(worker, kBatchCost + (progress ? kChunkCost * progress->chunk_count : 0));
 }
 
 void GarbageCollector::delete_copies(const CopyList& copies) {

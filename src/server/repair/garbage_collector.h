@@ -1,5 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <memory>
 #include <vector>
 
 #include "server/replica_context.h"
@@ -24,11 +28,32 @@ class GarbageCollector {
   [[nodiscard]] CopyList get_deleted_copies() const;
 
  private:
+  struct Pass {
+    ChunkIndex next_chunk_index = 0;
+    /// The volume was requested again, so another pass follows.
+    bool is_repeated = false;
+  };
+
+  /// The volumes of one disk take turns, with one batch at a time.
+  struct DiskQueue {
+    absl::btree_map<VolumeId, Pass> passes;
+    VolumeId last_volume_id = 0;
+    /// Owned by the callback of the running batch, which a closed store may drop.
+    std::weak_ptr<std::uint16_t> worker;
+  };
+  /// Holds the index of the disk.
+  using Worker = std::shared_ptr<std::uint16_t>;
+
   void save_deletions() const;
-  void collect_volume(DiskStore& store, VolumeId volume_id) const;
+  void collect_volume(const Disk& disk, VolumeId volume_id);
+  void schedule_batch(const Worker& worker, std::size_t block_count);
+  void start_batch(const Worker& worker);
+  void finish_batch(const Worker& worker, const Result<CollectionProgress>& progress);
 
   const ReplicaContext& context_;
   CopyList listed_copies_;
+  /// By the index of the disk.
+  std::map<std::uint16_t, DiskQueue> queues_;
 };
 
 }  // namespace kobalt

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "server/repair/chunk_claims.h"
 #include "server/replica_context.h"
 
 namespace kobalt {
@@ -10,16 +11,24 @@ namespace kobalt {
 struct PartitionMergeResult {
   MergeOutcome outcome = MergeOutcome::kInterrupted;
   std::uint64_t merged_block_count = 0;
-  /// Why not everything was merged.
+  /// Why not everything was merged. After kCorrupted, everything readable was.
   std::optional<Error> error;
 };
 
 /// Returns the outcome of having merged everything from a source in `state`.
 MergeOutcome classify_source(proto::CopyState state);
 
-/// Merges everything that the source holds of a partition, of which both servers are members, one
-/// chunk at a time. A chunk that cannot be merged does not hold up the others.
-void merge_partition(const ReplicaContext& context, PartitionId partition_id, ServerId source_id,
-                     Urgency urgency, absl::AnyInvocable<void(PartitionMergeResult)> callback);
+struct PartitionMergeRequest {
+  PartitionId partition_id = 0;
+  ServerId source_id = 0;
+  Urgency urgency = Urgency::kBackground;
+  /// If set, shared with the other running merges into the same copy. Outlives the merge.
+  ChunkClaims* claims = nullptr;
+};
+
+/// Merges everything that the source holds of a partition, of which both servers are members, page
+/// by page. A chunk that cannot be merged does not hold up the others.
+void merge_partition(const ReplicaContext& context, const PartitionMergeRequest& request,
+                     absl::AnyInvocable<void(PartitionMergeResult)> callback);
 
 }  // namespace kobalt

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "base/mutation.h"
+#include "protocol/messages/probe_methods.h"
 
 namespace kobalt {
 namespace {
@@ -11,8 +12,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kUnreachableDelay = 1s;
-/// A server has hundreds of peers, and usually one request for each. This keeps a connection from
-/// the begin of a rebuild to its commit.
+/// Up to this many servers stay connected to each other, so that a fault starts no handshakes.
+constexpr std::size_t kMaxConnectedServers = 128;
+constexpr Duration kRefreshInterval = RpcChannel::kDefaultIdleTimeout * 3 / 4;
+/// In a larger cluster, a server usually has one request for each peer. This keeps a connection
+/// from the begin of a rebuild to its commit.
 constexpr Duration kIdleTimeout = 5s;
 constexpr Duration kMaxLatency = 10s;
 constexpr int kTimeoutLatencyMultiplier = 4;
@@ -36,7 +40,40 @@ bool is_transport_failure(const Result<Message>& reply) {
 
 PeerPool::PeerPool(const RpcContext& rpc, ServerId server_id, ClusterView& view,
                    proto::ServerCounters& counters)
-    : rpc_(rpc), server_id_(server_id), view_(view), counters_(counters), fetch_window_(rpc.loop) {}
+    : rpc_(rpc),
+      server_id_(server_id),
+      view_(view),
+      counters_(counters),
+      fetch_window_(rpc.loop),
+      last_refreshed_peer_id_(server_id),
+      refresh_timer_(rpc.loop) {
+  refresh_timer_.start(kIdleTimeout, [this] { refresh_next_connection(); });
+}
+
+bool PeerPool::keeps_connections() const {
+  return view_.get_map().servers.size() <= kMaxConnectedServers;
+}
+
+void PeerPool::refresh_next_connection() {
+  const auto& servers = view_.get_map().servers;
+  const bool is_needed = keeps_connections() && !servers.empty();
+  refresh_timer_.start(kRefreshInterval / (is_needed ? std::ssize(servers) : 1),
+                       [this] { refresh_next_connection(); });
+  if (!is_needed) {
+    return;
+  }
+  const auto next = servers.upper_bound(last_refreshed_peer_id_);
+  last_refreshed_peer_id_ = (next == servers.end() ? servers.begin() : next)->first;
+  if (last_refreshed_peer_id_ != server_id_) {
+    find_channel(last_refreshed_peer_id_)
+        ->call_method(kEchoServer, proto::Echo(), kFetchTimeout, [](const auto& /*reply*/) {});
+  }
+}
+
+bool PeerPool::needs_handshake(ServerId peer_id) {
+  const RpcChannel* channel = find_channel(peer_id);
+  return channel != nullptr && !channel->get_peer_version() && !is_silent(peer_id);
+}
 
 bool PeerPool::is_silent(ServerId peer_id) const {
   const auto peer = peers_.find(peer_id);
@@ -60,7 +97,8 @@ RpcChannel* PeerPool::find_channel(ServerId peer_id) {
   }
   const std::string& address = entry->second.address;
   return &channels_
-              .try_emplace(address, rpc_, address, RpcChannel::kDefaultSilenceTimeout, kIdleTimeout)
+              .try_emplace(address, rpc_, address, RpcChannel::kDefaultSilenceTimeout,
+                           keeps_connections() ? RpcChannel::kDefaultIdleTimeout : kIdleTimeout)
               .first->second;
 }
 

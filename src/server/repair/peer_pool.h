@@ -68,6 +68,9 @@ class PeerPool {
     given_up_ids_ = std::move(peer_ids);
   }
 
+  /// Whether the next request to a peer that is not silent opens a connection.
+  [[nodiscard]] bool needs_handshake(ServerId peer_id);
+
   /// Returns how long the peer's recent requests took, with a bias to the slowest.
   [[nodiscard]] Duration get_latency(ServerId peer_id) const;
 
@@ -113,6 +116,9 @@ class PeerPool {
   }
 
   RpcChannel* find_channel(ServerId peer_id);
+  [[nodiscard]] bool keeps_connections() const;
+  /// Sends an echo request to the next peer, which keeps that connection open.
+  void refresh_next_connection();
   void submit_call(Call call);
   void send_call(Call call);
   void record_network_delay(Peer& peer, TimePoint send_time, const Message& reply);
@@ -133,6 +139,8 @@ class PeerPool {
   TimePoint fetch_interval_end_time_ = TimePoint::min();
   /// In the interval that ends at `fetch_interval_end_time_`.
   int fetch_count_ = 0;
+  ServerId last_refreshed_peer_id_;
+  Timer refresh_timer_;
   Lifetime lifetime_;
 };
 

@@ -15,6 +15,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRetryDelay = 250ms;
+/// A retry waits for this fraction of the time for which the source has been failing.
+constexpr int kBackoffDivisor = 8;
+constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kComparisonTimeout = 1s;
 constexpr Duration kProblemLifetime = 10s;
 /// Keeps the periodic comparison of a large cluster from opening many connections per second.
@@ -24,9 +27,13 @@ constexpr Duration kEpochSpread = 4ms;
 constexpr Duration kFullComparisonSpread = 25ms;
 /// Extends the period of a large epoch, up to that of a full comparison.
 constexpr Duration kSpreadPerChangedRow = 1ms;
-/// A comparison costs each side about 0.3 us, so these leave guests most of the event loop.
+/// A comparison costs each side about 0.3 us.
 constexpr std::size_t kPartitionsPerBatch = 256;
-constexpr Duration kBatchInterval = 1ms;
+/// The costs of a batch for the BackgroundScheduler, in blocks.
+constexpr std::size_t kPartitionsPerBlock = 32;
+constexpr std::size_t kHandshakeCost = 32;
+constexpr std::size_t kPartitionsPerRequestStep = 1024;
+constexpr Duration kRequestStepInterval = 500us;
 static_assert(kPartitionsPerBatch <= kMaxPartitionsPerRequest);
 /// Each batch waits for a commit on both disks, so it grows with the latency of a slow one.
 constexpr Duration kLatencyPerBatch = 20ms;
@@ -37,10 +44,15 @@ constexpr std::size_t kMaxTransfersPerSource = 4;
 
 }  // namespace
 
+bool RepairScheduler::Source::has_transfers() const {
+  return transfer_count > 0 ||
+         !std::ranges::all_of(transfer_queues, [](const auto& queue) { return queue.empty(); });
+}
+
 RepairScheduler::RepairScheduler(const ReplicaContext& context)
     : context_(context),
       dispatch_timer_(context.loop),
-      batch_timer_(context.loop),
+      request_timer_(context.loop),
       start_timer_(context.loop),
       retry_timer_(context.loop),
       comparison_timer_(context.loop) {
@@ -68,9 +80,22 @@ void RepairScheduler::handle_row_changes(std::span<const RowChange> changes) {
 }
 
 void RepairScheduler::request_full_comparison() {
-  for (const PartitionId partition_id : context_.partitions.get_partitions()) {
-    request_merge(partition_id, context_.get_row(partition_id).get_members(),
-                  get_spread_period(kFullComparisonSpread));
+  const std::vector<PartitionId>& partition_ids = context_.partitions.get_partitions();
+  unrequested_partitions_.assign(partition_ids.rbegin(), partition_ids.rend());
+  continue_full_comparison();
+}
+
+void RepairScheduler::continue_full_comparison() {
+  for (std::size_t count = 0; count < kPartitionsPerRequestStep && !unrequested_partitions_.empty();
+       ++count, unrequested_partitions_.pop_back()) {
+    if (const PartitionId partition_id = unrequested_partitions_.back();
+        context_.partitions.is_member(partition_id)) {
+      request_merge(partition_id, context_.get_row(partition_id).get_members(),
+                    get_spread_period(kFullComparisonSpread));
+    }
+  }
+  if (!unrequested_partitions_.empty()) {
+    request_timer_.start(kRequestStepInterval, [this] { continue_full_comparison(); });
   }
 }
 
@@ -116,18 +141,18 @@ void RepairScheduler::handle_hint(std::span<const PartitionId> partition_ids) {
 }
 
 bool RepairScheduler::is_idle() const {
-  return std::ranges::none_of(context_.partitions.get_partitions(), [&](PartitionId partition_id) {
-    return context_.partitions.get_progress(partition_id).has_outstanding_merge();
-  });
+  return unrequested_partitions_.empty() &&
+         std::ranges::none_of(context_.partitions.get_partitions(), [&](PartitionId partition_id) {
+           return context_.partitions.get_progress(partition_id).has_outstanding_merge();
+         });
 }
 
 bool RepairScheduler::is_settled() const {
-  return transferring_partitions_.empty() &&
-         std::ranges::all_of(transfer_queues_, [](const auto& queue) { return queue.empty(); }) &&
-         std::ranges::all_of(sources_, [&](const auto& entry) {
+  return unrequested_partitions_.empty() && std::ranges::all_of(sources_, [&](const auto& entry) {
            const auto& [source_id, source] = entry;
-           return context_.peers.is_unreachable(source_id) ||
-                  (source.queued_partitions.empty() && !source.is_comparing);
+           return !source.has_transfers() &&
+                  (context_.peers.is_unreachable(source_id) ||
+                   (source.queued_partitions.empty() && !source.is_comparing));
          });
 }
 
@@ -142,43 +167,53 @@ void RepairScheduler::schedule_dispatch() {
 }
 
 void RepairScheduler::dispatch_work() {
-  if (!batch_timer_.is_pending()) {
-    start_comparisons();
-  }
+  start_comparisons();
   for (std::size_t index = 0; index < kPriorityCount; ++index) {
     start_transfers(static_cast<Priority>(index));
   }
 }
 
 void RepairScheduler::start_comparisons() {
-  absl::erase_if(sources_, [](const auto& entry) { return entry.second.is_unused(); });
+  std::erase_if(sources_, [](const auto& entry) { return entry.second.is_unused(); });
   const TimePoint now = context_.loop.get_time();
   TimePoint next_start_time = TimePoint::max();
-  std::size_t partition_count = 0;
   auto entry = sources_.upper_bound(last_compared_source_id_);
-  for (std::size_t count = 0; count < sources_.size() && comparison_count_ < kMaxComparisons &&
-                              partition_count < kPartitionsPerBatch;
+  for (std::size_t count = 0; count < sources_.size() && comparison_count_ < kMaxComparisons;
        ++count, ++entry) {
     entry = entry == sources_.end() ? sources_.begin() : entry;
     if (auto& [source_id, source] = *entry; source.start_time > now) {
       next_start_time = std::min(next_start_time, source.start_time);
-    } else if (!source.is_comparing) {
+    } else if (!source.is_comparing && !source.queued_partitions.empty()) {
       last_compared_source_id_ = source_id;
-      partition_count += start_comparison(source_id, source);
+      source.is_comparing = true;
+      ++comparison_count_;
+      const std::size_t cost = 1 + (get_batch_size(source_id, source) / kPartitionsPerBlock) +
+                               (context_.peers.needs_handshake(source_id) ? kHandshakeCost : 0);
+      context_.background.submit_work(Urgency::kUrgent, cost,
+                                      context_.lifetime.guard(std::bind_front(
+                                          &RepairScheduler::start_comparison, this, source_id)));
     }
   }
-  if (partition_count > 0) {
-    batch_timer_.start(kBatchInterval, [this] { start_comparisons(); });
-  } else if (next_start_time != TimePoint::max()) {
+  if (next_start_time != TimePoint::max()) {
     start_timer_.start(next_start_time - now, [this] { dispatch_work(); });
   }
 }
 
-std::size_t RepairScheduler::start_comparison(ServerId source_id, Source& source) {
+std::size_t RepairScheduler::get_batch_size(ServerId source_id, const Source& source) const {
   const Duration latency = std::max(context_.peers.get_latency(source_id), own_latency_);
-  const std::size_t batch_size = std::min<std::size_t>(
-      kPartitionsPerBatch * (1 + latency / kLatencyPerBatch), kMaxPartitionsPerRequest);
-  const std::size_t partition_count = std::min(source.queued_partitions.size(), batch_size);
+  return std::min<std::size_t>({kPartitionsPerBatch * (1 + latency / kLatencyPerBatch),
+                                kMaxPartitionsPerRequest, source.queued_partitions.size()});
+}
+
+void RepairScheduler::end_comparison(ServerId source_id) {
+  sources_.at(source_id).is_comparing = false;
+  --comparison_count_;
+  schedule_dispatch();
+}
+
+void RepairScheduler::start_comparison(ServerId source_id) {
+  Source& source = sources_.at(source_id);
+  const std::size_t partition_count = get_batch_size(source_id, source);
   std::vector<Merge> merges;
   std::vector<PartitionId> partition_ids;
   for (std::size_t count = 0; count < partition_count; ++count) {
@@ -199,10 +234,9 @@ std::size_t RepairScheduler::start_comparison(ServerId source_id, Source& source
     });
   }
   if (merges.empty()) {
-    return partition_count;
+    end_comparison(source_id);
+    return;
   }
-  source.is_comparing = true;
-  ++comparison_count_;
   query_stores(context_, &DiskStore::get_partition_digests, partition_ids, partition_ids,
                [this, merges = std::move(merges), start_time = context_.loop.get_time()](
                    Result<std::vector<Digest>> digests) mutable {
@@ -213,7 +247,6 @@ std::size_t RepairScheduler::start_comparison(ServerId source_id, Source& source
                    finish_comparison(merges, {}, forward_error(digests));
                  }
                });
-  return partition_count;
 }
 
 void RepairScheduler::compare_digests(std::vector<Merge> merges, std::vector<Digest> own_digests) {
@@ -255,36 +288,48 @@ void RepairScheduler::finish_comparison(const std::vector<Merge>& merges,
                reply->digests(index) == own_digests[index] || is_mutated("r11_skip_transfers")) {
       finish_merge(merge, classify_source(reply->states(index)));
     } else if (is_current(merge)) {
-      transfer_queues_[static_cast<std::size_t>(get_priority(merge.partition_id))].emplace(
-          context_.loop.generate_random(), merge);
+      const auto priority = static_cast<std::size_t>(get_priority(merge.partition_id));
+      TransferQueue& queue = sources_[source_id].transfer_queues[priority];
+      queued_transfer_counts_[priority] +=
+          queue.emplace(context_.loop.generate_random(), merge).second ? 1 : 0;
     }
   }
   if (!is_valid) {
     skip_source(source_id);
   }
-  sources_[source_id].is_comparing = false;
-  --comparison_count_;
-  schedule_dispatch();
+  end_comparison(source_id);
 }
 
 void RepairScheduler::start_transfers(Priority priority) {
-  TransferQueue& queue = transfer_queues_[static_cast<std::size_t>(priority)];
-  const std::size_t& transfer_count = transfer_counts_[static_cast<std::size_t>(priority)];
+  const auto index = static_cast<std::size_t>(priority);
   // Quorum work may exceed a source's share, which the other priorities could otherwise exhaust.
   const std::size_t source_limit = kMaxTransfersPerSource * (priority == Priority::kQuorum ? 2 : 1);
-  for (auto entry = queue.begin();
-       entry != queue.end() && transfer_count < kMaxTransfersPerPriority;) {
-    const Merge merge = entry->second;
+  for (std::size_t count = 0;
+       queued_transfer_counts_[index] > 0 && transfer_counts_[index] < kMaxTransfersPerPriority;
+       ++count) {
+    if (count == kPartitionsPerBatch) {
+      schedule_dispatch();
+      return;
+    }
+    // Of the least busy sources, the one with the longest queue would finish last.
+    const auto get_rank = [&](const auto& entry) {
+      const Source& candidate = entry.second;
+      const TransferQueue& queue = candidate.transfer_queues[index];
+      return std::tuple(queue.empty(), candidate.transfer_count, -std::ssize(queue),
+                        queue.empty() ? 0 : queue.begin()->first);
+    };
+    Source& source = std::ranges::min_element(sources_, {}, get_rank)->second;
+    if (source.transfer_count >= source_limit) {
+      return;
+    }
+    TransferQueue& queue = source.transfer_queues[index];
+    const Merge merge = queue.extract(queue.begin()).value().second;
+    --queued_transfer_counts_[index];
     if (!is_current(merge) || !context_.partitions.has_copy(merge.partition_id) ||
         context_.peers.is_unreachable(merge.source_id)) {
-      entry = queue.erase(entry);
       finish_merge(merge, MergeOutcome::kInterrupted);
-    } else if (sources_[merge.source_id].transfer_count < source_limit &&
-               transferring_partitions_.insert(merge.partition_id).second) {
-      entry = queue.erase(entry);
-      start_transfer(priority, merge);
     } else {
-      ++entry;
+      start_transfer(priority, merge);
     }
   }
 }
@@ -292,12 +337,19 @@ void RepairScheduler::start_transfers(Priority priority) {
 void RepairScheduler::start_transfer(Priority priority, const Merge& merge) {
   ++transfer_counts_[static_cast<std::size_t>(priority)];
   ++sources_[merge.source_id].transfer_count;
+  const TransferKey key{merge.partition_id,
+                        context_.view.get_history().get_row_change_epoch(merge.partition_id),
+                        merge.copy_revision};
+  Transfer& transfer = transfers_[key];
+  ++transfer.source_count;
   const Urgency urgency = priority <= Priority::kLastCopy ? Urgency::kUrgent : Urgency::kBackground;
-  merge_partition(context_, merge.partition_id, merge.source_id, urgency,
-                  [this, priority, merge](const PartitionMergeResult& result) {
+  merge_partition(context_, {merge.partition_id, merge.source_id, urgency, &transfer.claims},
+                  [this, priority, merge, key](const PartitionMergeResult& result) {
                     --transfer_counts_[static_cast<std::size_t>(priority)];
                     --sources_[merge.source_id].transfer_count;
-                    transferring_partitions_.erase(merge.partition_id);
+                    if (--transfers_.at(key).source_count == 0) {
+                      transfers_.erase(key);
+                    }
                     if (result.error && (result.error->code == ErrorCode::kNoSpace ||
                                          result.error->code == ErrorCode::kCorrupted)) {
                       problem_ = fmt::format("cannot repair partition {}: {}", merge.partition_id,
@@ -349,10 +401,18 @@ void RepairScheduler::schedule_retry() {
 }
 
 void RepairScheduler::retry_delayed_merges() {
+  const TimePoint now = context_.loop.get_time();
   for (auto& [source_id, source] : sources_) {
     if (source.delayed_partitions.empty()) {
       continue;
     }
+    if (source.retry_time > now) {
+      schedule_retry();
+      continue;
+    }
+    source.failing_since = source.failing_since.value_or(now);
+    source.retry_time =
+        now + std::min((now - *source.failing_since) / kBackoffDivisor, kMaxRetryDelay);
     schedule_source(source_id, context_.peers.is_silent(source_id) ? get_spread_period(kEpochSpread)
                                                                    : Duration::zero());
     source.queued_partitions.insert(source.queued_partitions.end(),

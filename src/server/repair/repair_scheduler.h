@@ -1,13 +1,15 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <array>
 #include <deque>
+#include <map>
+#include <optional>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "server/repair/partition_merge.h"
@@ -19,7 +21,8 @@ namespace kobalt {
 ///
 /// A merge has two stages. Partition digests are compared in batches, one batch per source at a
 /// time, and most merges end there. The partitions that differ are then transferred in priority
-/// order, a few at a time. A merge that fails is repeated after a delay.
+/// order, a few at a time, from the least busy sources. A merge that fails is repeated after a
+/// delay, which grows with the time for which its source has been failing.
 ///
 /// An epoch or a check reaches all servers at once, and a stall of all replicas at once is one that
 /// no quorum hides. So each source has its own start time within a *spread period*, which grows
@@ -68,23 +71,38 @@ class RepairScheduler {
     friend auto operator<=>(const Merge&, const Merge&) = default;
   };
 
+  /// Ordered by a random number, so that the sources work on different partitions.
+  using TransferQueue = absl::btree_set<std::pair<std::uint64_t, Merge>>;
+
   struct Source {
     std::deque<PartitionId> queued_partitions;
     /// No comparison of `queued_partitions` starts earlier.
     TimePoint start_time;
     std::vector<PartitionId> delayed_partitions;
+    /// When the retries began. A source without work is forgotten, and so is this.
+    std::optional<TimePoint> failing_since;
+    TimePoint retry_time;
     bool is_comparing = false;
+    /// Indexed by Priority.
+    std::array<TransferQueue, kPriorityCount> transfer_queues;
     std::size_t transfer_count = 0;
 
+    [[nodiscard]] bool has_transfers() const;
     [[nodiscard]] bool is_unused() const {
       return queued_partitions.empty() && delayed_partitions.empty() && !is_comparing &&
-             transfer_count == 0;
+             !has_transfers();
     }
   };
 
-  /// Ordered by a random number, which spreads the transfers over the sources.
-  using TransferQueue = absl::btree_set<std::pair<std::uint64_t, Merge>>;
+  /// The running transfers into one copy of a partition.
+  struct Transfer {
+    ChunkClaims claims;
+    std::size_t source_count = 0;
+  };
+  /// The partition, the epoch of its row and the revision of the copy.
+  using TransferKey = std::tuple<PartitionId, Epoch, std::uint16_t>;
 
+  void continue_full_comparison();
   void request_merge(PartitionId partition_id, const MemberList& source_ids,
                      Duration spread_period);
   /// Returns the source, whose queue then starts within `spread_period`.
@@ -92,8 +110,10 @@ class RepairScheduler {
   void schedule_dispatch();
   void dispatch_work();
   void start_comparisons();
-  /// Returns the number of partitions that it took from the source's queue.
-  std::size_t start_comparison(ServerId source_id, Source& source);
+  /// Takes a batch from the source's queue.
+  void start_comparison(ServerId source_id);
+  void end_comparison(ServerId source_id);
+  [[nodiscard]] std::size_t get_batch_size(ServerId source_id, const Source& source) const;
   void compare_digests(std::vector<Merge> merges, std::vector<Digest> own_digests);
   void finish_comparison(const std::vector<Merge>& merges, const std::vector<Digest>& own_digests,
                          const Result<proto::GetPartitionDigestsReply>& reply);
@@ -113,21 +133,23 @@ class RepairScheduler {
   void update_member(PartitionId partition_id, ServerId source_id, Function update);
 
   const ReplicaContext& context_;
-  absl::btree_map<ServerId, Source> sources_;
+  std::map<ServerId, Source> sources_;
   std::size_t comparison_count_ = 0;
   /// How long the last query of this server's own digests took.
   Duration own_latency_{};
   /// Sources take turns in the order of their ids.
   ServerId last_compared_source_id_ = 0;
   /// Indexed by Priority.
-  std::array<TransferQueue, kPriorityCount> transfer_queues_;
   std::array<std::size_t, kPriorityCount> transfer_counts_{};
-  /// One source at a time per partition, or both would send the same blocks.
-  absl::flat_hash_set<PartitionId> transferring_partitions_;
+  /// The sum of the sizes of the sources' transfer queues, also by Priority.
+  std::array<std::size_t, kPriorityCount> queued_transfer_counts_{};
+  absl::node_hash_map<TransferKey, Transfer> transfers_;
+  /// The partitions for which a full comparison has yet to request merges.
+  std::vector<PartitionId> unrequested_partitions_;
   std::string problem_;
   TimePoint problem_time_;
   Timer dispatch_timer_;
-  Timer batch_timer_;
+  Timer request_timer_;
   Timer start_timer_;
   Timer retry_timer_;
   Timer comparison_timer_;

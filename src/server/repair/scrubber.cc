@@ -150,8 +150,8 @@ void Scrubber::list_pieces(const ChunkKey& key, const ChunkInspection& inspectio
       round_->pieces.push_back({key, layer.layer_id, range.first_block});
     }
   }
-  context_.pacer.submit_work(Urgency::kBackground, 1,
-                             round_->lifetime.guard([this] { schedule_step({}); }));
+  context_.background.submit_work(Urgency::kBackground, 1,
+                                  round_->lifetime.guard([this] { schedule_step({}); }));
 }
 
 void Scrubber::check_next_piece() {
@@ -169,7 +169,7 @@ void Scrubber::check_next_piece() {
     }
     // The piece is paid for afterwards, when its cost is known.
     const int block_count = static_cast<int>(counts.checked_count);
-    context_.pacer.submit_work(
+    context_.background.submit_work(
         Urgency::kBackground, block_count + 1,
         round_->lifetime.guard([=, this] { schedule_step(get_block_delay() * block_count); }));
   };

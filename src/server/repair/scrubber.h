@@ -11,8 +11,8 @@
 namespace kobalt {
 
 /// Rewrites each disk's metadata, and passes every stored block to the ContentChecker. A background
-/// round is spread over the scrub interval. A requested round runs as fast as the pacer allows, and
-/// also compares every partition's versions with its other members.
+/// round is spread over the scrub interval. A requested round runs as fast as the
+/// BackgroundScheduler allows, and also compares every partition's versions with its other members.
 class Scrubber {
  public:
   struct Components {

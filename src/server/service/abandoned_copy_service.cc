@@ -2,7 +2,7 @@
 
 #include "protocol/messages/layer_codec.h"
 #include "protocol/messages/scrub_methods.h"
-#include "server/repair/chunk_buckets.h"
+#include "server/repair/chunk_id.h"
 #include "server/repair/chunk_merge.h"
 
 namespace kobalt {

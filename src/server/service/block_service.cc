@@ -101,7 +101,7 @@ void BlockService::store_blocks(Message message, Responder responder) {
       context_.lifetime.guard(
           [this, &disk, size_bytes, may_vote, start_time = context_.loop.get_time(),
            responder = std::move(responder)](const Result<void>& result) mutable {
-            context_.pacer.record_guest_operation(start_time, size_bytes);
+            context_.background.record_guest_operation(responder.get_arrival_time(), size_bytes);
             context_.recorder.record_write(context_.loop.get_time() - start_time);
             if (result && may_vote) {
               send_reply(responder, disk, {});
@@ -134,7 +134,8 @@ void BlockService::read_blocks(ReadMode mode, Message message, Responder respond
       context_.lifetime.guard(
           [this, &disk, key = request->header.key, start_time = context_.loop.get_time(),
            responder = std::move(responder)](const Result<ChunkFragment>& fragment) mutable {
-            context_.pacer.record_guest_operation(start_time, fragment ? fragment->data.size() : 0);
+            context_.background.record_guest_operation(responder.get_arrival_time(),
+                                                       fragment ? fragment->data.size() : 0);
             context_.recorder.record_read(context_.loop.get_time() - start_time);
             damage_repairer_.check_read(key, fragment);
             if (!fragment) {

@@ -5,7 +5,7 @@
 #include "base/concurrent.h"
 #include "base/mutation.h"
 #include "protocol/messages/layer_codec.h"
-#include "server/repair/chunk_buckets.h"
+#include "server/repair/chunk_id.h"
 #include "server/repair/chunk_image.h"
 #include "server/service/admission.h"
 #include "server/store_query.h"
@@ -104,7 +104,7 @@ RepairService::RepairService(const ReplicaContext& context, ContentChecker& cont
   rpc_server.register_method(kFetchBlocks, std::bind_front(&RepairService::fetch_blocks, this));
   rpc_server.register_method(kInspectChunk, std::bind_front(&RepairService::inspect_chunk, this));
   rpc_server.register_method(kHashBlocks, [this](auto request, Responder responder) {
-    context_.pacer.submit_peer_work(
+    context_.background.submit_peer_work(
         Urgency::kBackground, kMaxBlocksPerFetch,
         [this, request = std::move(request), responder = std::move(responder)]() mutable {
           hash_blocks(request, std::move(responder));
@@ -158,25 +158,43 @@ void RepairService::compare_partition(const proto::ComparePartitionRequest& requ
     responder.send_reply(reply);
     return;
   }
+  list_differing_chunks(request, decode_chunk_id(request.first_chunk()), std::move(reply),
+                        std::move(responder));
+}
+
+void RepairService::list_differing_chunks(const proto::ComparePartitionRequest& request,
+                                          const ChunkKey& first_key,
+                                          proto::ComparePartitionReply reply, Responder responder) {
+  const PartitionId partition_id = request.partition_id();
+  auto add_page = [this, request, partition_id, reply = std::move(reply),
+                   responder = std::move(responder),
+                   copy_revision = context_.partitions.get_copy_revision(partition_id)](
+                      const Result<ChunkPage>& page) mutable {
+    if (!page) {
+      responder.send_error(page.error());
+      return;
+    }
+    for (const ChunkSummary& chunk : page->chunks) {
+      *reply.add_chunks() = encode_chunk_id(chunk.key);
+      reply.add_digests(chunk.digest);
+    }
+    if (!page->next_key || request.has_first_chunk()) {
+      if (page->next_key) {
+        *reply.mutable_next_chunk() = encode_chunk_id(*page->next_key);
+      }
+      reply.set_deletion_revision(context_.view.get_deletion_revision());
+      responder.send_reply(reply);
+    } else if (context_.partitions.has_copy(partition_id) &&
+               context_.partitions.get_copy_revision(partition_id) == copy_revision) {
+      list_differing_chunks(request, *page->next_key, std::move(reply), std::move(responder));
+    } else {
+      responder.send_error({ErrorCode::kConflict, "the copy changed during the comparison"});
+    }
+  };
   context_.get_store(partition_id)
-      .list_chunks({partition_id}, [&view = context_.view, request, reply = std::move(reply),
-                                    responder = std::move(responder)](const auto& lists) mutable {
-        if (!lists) {
-          responder.send_error(lists.error());
-          return;
-        }
-        const std::size_t bucket_count = request.bucket_digests_size();
-        const std::vector<Digest> digests = compute_bucket_digests(lists->front(), bucket_count);
-        for (const ChunkSummary& chunk : lists->front()) {
-          const std::size_t bucket = get_bucket_index(chunk.key, bucket_count);
-          if (digests[bucket] != request.bucket_digests(static_cast<int>(bucket))) {
-            *reply.add_chunks() = encode_chunk_id(chunk.key);
-            reply.add_digests(chunk.digest);
-          }
-        }
-        reply.set_deletion_revision(view.get_deletion_revision());
-        responder.send_reply(reply);
-      });
+      .list_differing_chunks(partition_id,
+                             {request.bucket_digests().begin(), request.bucket_digests().end()},
+                             first_key, context_.lifetime.guard(std::move(add_page)));
 }
 
 void RepairService::compare_chunk(const proto::CompareChunkRequest& request, Responder responder) {
@@ -213,11 +231,11 @@ void RepairService::inspect_chunk(const proto::InspectChunkRequest& request, Res
 }
 
 void RepairService::fetch_blocks(const proto::FetchBlocksRequest& request, Responder responder) {
-  context_.pacer.submit_peer_work(get_urgency(request),
-                                  std::min(request.block_indexes_size(), kMaxBlocksPerFetch),
-                                  [this, request, responder = std::move(responder)]() mutable {
-                                    read_blocks(request, std::move(responder));
-                                  });
+  context_.background.submit_peer_work(get_urgency(request),
+                                       std::min(request.block_indexes_size(), kMaxBlocksPerFetch),
+                                       [this, request, responder = std::move(responder)]() mutable {
+                                         read_blocks(request, std::move(responder));
+                                       });
 }
 
 void RepairService::read_blocks(const proto::FetchBlocksRequest& request, Responder responder) {

@@ -14,6 +14,10 @@ class RepairService {
  private:
   void get_partition_digests(const proto::GetPartitionDigestsRequest& request, Responder responder);
   void compare_partition(const proto::ComparePartitionRequest& request, Responder responder);
+  /// Adds one page to `reply` and sends it, or all pages for a sender that does not request one.
+  void list_differing_chunks(const proto::ComparePartitionRequest& request,
+                             const ChunkKey& first_key, proto::ComparePartitionReply reply,
+                             Responder responder);
   void compare_chunk(const proto::CompareChunkRequest& request, Responder responder);
   void inspect_chunk(const proto::InspectChunkRequest& request, Responder responder);
   void fetch_blocks(const proto::FetchBlocksRequest& request, Responder responder);

@@ -6,7 +6,7 @@
 namespace kobalt::storage {
 namespace {
 
-constexpr std::size_t kChunksPerStep = 2048;
+constexpr std::size_t kChunksPerStep = 512;
 constexpr std::size_t kBatchChunks = 16;
 
 }  // namespace

@@ -9,7 +9,8 @@ namespace kobalt::storage {
 namespace {
 
 constexpr std::size_t kBatchChunks = 16;
-constexpr std::size_t kMaxScannedChunks = 2048;
+constexpr std::size_t kFoldBatchChunks = 8;
+constexpr std::size_t kMaxScannedChunks = 1024;
 constexpr ResourceDemand kDeletionDemand{estimate_log_bytes(0) +
                                          kBlocksPerChunk * sizeof(BlockRun)};
 constexpr ResourceDemand kFoldDemand{estimate_log_bytes(kBlocksPerChunk)};
@@ -44,14 +45,8 @@ void LayerRemover::delete_partitions(std::vector<PartitionId> partition_ids,
     }
     return keys.empty() ? std::nullopt : std::optional(keys);
   };
-  scheduler_.run_after_mutations(
-      partition_ids, make_start_task({nullptr, std::move(select_batch), std::move(callback)}));
-}
-
-void LayerRemover::delete_volume(VolumeId volume_id, Callback<void> callback) {
-  scheduler_.run_after_mutations(
-      volume_id,
-      make_start_task({nullptr, make_volume_selector(volume_id, nullptr), std::move(callback)}));
+  scheduler_.run_after_mutations(partition_ids,
+                                 make_start_task({std::move(select_batch), std::move(callback)}));
 }
 
 void LayerRemover::fold_chunk(const ChunkKey& key, LayerMap layer_map, Callback<void> callback) {
@@ -59,37 +54,53 @@ void LayerRemover::fold_chunk(const ChunkKey& key, LayerMap layer_map, Callback<
                 std::move(callback));
 }
 
-void LayerRemover::fold_volume(VolumeId volume_id, LayerMap layer_map, Callback<void> callback) {
-  const auto shared_map = std::make_shared<const LayerMap>(std::move(layer_map));
-  scheduler_.run_after_mutations(
-      volume_id, make_start_task({shared_map, make_volume_selector(volume_id, shared_map.get()),
-                                  std::move(callback)}));
+void LayerRemover::collect_chunks(const ChunkKey& first_key, std::optional<LayerMap> layer_map,
+                                  Callback<CollectionProgress> callback) {
+  auto collect = [this, first_key,
+                  shared_map = layer_map ? std::make_shared<const LayerMap>(*layer_map) : nullptr,
+                  callback = std::move(callback)](const Result<void>& result) mutable {
+    result ? collect_batch(first_key, shared_map, std::move(callback))
+           : callback(forward_error(result));
+  };
+  scheduler_.run_after_mutations(first_key.volume_id,
+                                 [this, collect = std::move(collect)]() mutable {
+                                   context_.pipeline.wait_for_all_changes(std::move(collect));
+                                 });
 }
 
-LayerRemover::BatchSelector LayerRemover::make_volume_selector(VolumeId volume_id,
-                                                               const LayerMap* layer_map) {
-  return [this, layer_map, next_key = std::optional(ChunkKey{volume_id})]() mutable
-             -> std::optional<std::vector<ChunkKey>> {
-    const std::optional<ChunkKey> first_key = std::exchange(next_key, std::nullopt);
-    if (!first_key) {
-      return std::nullopt;
+void LayerRemover::collect_batch(const ChunkKey& first_key,
+                                 const std::shared_ptr<const LayerMap>& layer_map,
+                                 Callback<CollectionProgress> callback) {
+  CollectionProgress progress;
+  std::vector<ChunkKey> keys;
+  std::size_t scanned_count = 0;
+  context_.state.chunks.visit_chunks(first_key, [&](const Chunk& chunk) {
+    const ChunkKey& key = chunk.attributes.key;
+    if (key.volume_id != first_key.volume_id) {
+      return false;
     }
-    std::vector<ChunkKey> keys;
-    std::size_t scanned_count = 0;
-    context_.state.chunks.visit_chunks(*first_key, [&](const Chunk& chunk) {
-      const ChunkKey& key = chunk.attributes.key;
-      if (key.volume_id != first_key->volume_id) {
-        return false;
-      }
-      if (++scanned_count > kMaxScannedChunks || keys.size() == kBatchChunks) {
-        next_key = key;
-      } else if (layer_map == nullptr || may_need_fold(chunk, *layer_map)) {
-        keys.push_back(key);
-      }
-      return !next_key;
-    });
-    return keys.empty() && !next_key ? std::nullopt : std::optional(keys);
-  };
+    if (++scanned_count > kMaxScannedChunks ||
+        keys.size() == (layer_map ? kFoldBatchChunks : kBatchChunks)) {
+      progress.next_key = key;
+    } else if (layer_map == nullptr || may_need_fold(chunk, *layer_map)) {
+      keys.push_back(key);
+    }
+    return !progress.next_key;
+  });
+  progress.chunk_count = keys.size();
+  remove_batch(keys, layer_map, [this, progress, callback = std::move(callback)]() mutable {
+    context_.pipeline.wait_for_all_changes(bind_result(progress, std::move(callback)));
+  });
+}
+
+void LayerRemover::remove_batch(const std::vector<ChunkKey>& keys,
+                                const std::shared_ptr<const LayerMap>& layer_map, Task task) {
+  run_concurrently(
+      keys.size(),
+      [&](std::size_t index, Callback<void> finish) {
+        remove_layers(keys[index], layer_map, true, std::move(finish));
+      },
+      [task = std::move(task)](Result<void>) mutable { task(); });
 }
 
 Task LayerRemover::make_start_task(Request request) {
@@ -117,17 +128,12 @@ void LayerRemover::run_next_batch() {
     finish_request({});
     return;
   }
-  run_concurrently(
-      keys->size(),
-      [&](std::size_t index, Callback<void> finish) {
-        remove_layers((*keys)[index], requests_.front().layer_map, true, std::move(finish));
-      },
-      [this](Result<void>) {
-        requests_.push_back(std::move(requests_.front()));
-        requests_.pop_front();
-        // A timer lets the loop handle other events even if this batch waited for no commit.
-        timer_.start(Duration::zero(), [this] { schedule_next_batch(); });
-      });
+  remove_batch(*keys, nullptr, [this] {
+    requests_.push_back(std::move(requests_.front()));
+    requests_.pop_front();
+    // A timer lets the loop handle other events even if this batch waited for no commit.
+    timer_.start(Duration::zero(), [this] { schedule_next_batch(); });
+  });
 }
 
 void LayerRemover::finish_request(Result<void> result) {

@@ -7,35 +7,38 @@
 
 #include "base/layers.h"
 #include "io/timer.h"
+#include "storage/disk_store.h"
 #include "storage/operations/index_flusher.h"
 #include "storage/operations/operation_scheduler.h"
 
 namespace kobalt::storage {
 
 /// Implements the deletions and folds of DiskStore. Both remove one layer of a chunk per operation.
-/// Requests that cover many chunks take turns, with a few operations per commit.
+/// Deletions of partitions take turns, with a few operations per commit.
 class LayerRemover {
  public:
   LayerRemover(StoreContext& context, OperationScheduler& scheduler, IndexFlusher& flusher)
       : context_(context), scheduler_(scheduler), flusher_(flusher), timer_(context.loop) {}
 
   void delete_partitions(std::vector<PartitionId> partition_ids, Callback<void> callback);
-  void delete_volume(VolumeId volume_id, Callback<void> callback);
   void fold_chunk(const ChunkKey& key, LayerMap layer_map, Callback<void> callback);
-  void fold_volume(VolumeId volume_id, LayerMap layer_map, Callback<void> callback);
+  void collect_chunks(const ChunkKey& first_key, std::optional<LayerMap> layer_map,
+                      Callback<CollectionProgress> callback);
 
  private:
-  /// Returns some of the chunks that need work, possibly none yet, or nothing at the end.
+  /// Returns some of the chunks that remain, or nothing at the end.
   using BatchSelector = absl::AnyInvocable<std::optional<std::vector<ChunkKey>>()>;
 
   struct Request {
-    /// Null for a deletion.
-    std::shared_ptr<const LayerMap> layer_map;
     BatchSelector select_batch;
     Callback<void> callback;
   };
 
-  [[nodiscard]] BatchSelector make_volume_selector(VolumeId volume_id, const LayerMap* layer_map);
+  /// A null `layer_map` stands for a deletion, also below.
+  void collect_batch(const ChunkKey& first_key, const std::shared_ptr<const LayerMap>& layer_map,
+                     Callback<CollectionProgress> callback);
+  void remove_batch(const std::vector<ChunkKey>& keys,
+                    const std::shared_ptr<const LayerMap>& layer_map, Task task);
   [[nodiscard]] Task make_start_task(Request request);
   /// Continues when every change made so far is durable.
   void schedule_next_batch();

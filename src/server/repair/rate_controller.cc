@@ -1,0 +1,149 @@
+#include "server/repair/rate_controller.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "base/check.h"
+
+namespace kobalt {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kWindow = 50ms;
+/// After this time without work, the rate starts from its initial value.
+constexpr Duration kIdleDelay = 1s;
+
+constexpr double kMinTargetSeconds = 0.0025;
+/// Above this, the server is overloaded and the work stays at the floor.
+constexpr double kMaxTargetSeconds = 0.1;
+/// The work may add half of the baseline, but no more than this.
+constexpr double kMaxAddedSeconds = 0.003;
+constexpr double kBaselineWeight = 0.25;
+/// A baseline that raises the target is measured again after this many windows.
+constexpr std::uint32_t kMaxBaselineAge = 15;
+/// A window at the floor may hold one more piece than the rate pays for.
+constexpr double kMaxBaselineRateOverFloor = 1.75;
+
+constexpr double kDecreaseFactor = 0.8;
+/// For a p99 of over twice the target.
+constexpr double kFastDecreaseFactor = 0.65;
+constexpr double kIncreaseFactor = 1.15;
+/// For a p99 of under half the target.
+constexpr double kFastIncreaseFactor = 1.3;
+/// A rate far above the used one would take many windows to fall to where it has an effect.
+constexpr double kMinUsedFraction = 0.6;
+constexpr double kUnusedDecreaseFactor = 0.95;
+/// A byte of repair costs no more than a byte of guest I/O, so the floor adds at most this much
+/// load.
+constexpr double kMinShareOfGuestBytes = 0.125;
+/// Yielding does not help guests that wait this long, so their bytes raise the floor more.
+constexpr Duration kOverloadedLatency = 1s;
+constexpr std::size_t kOverloadedWeight = 3;
+
+constexpr unsigned kMinLatencyBitCount = 7;
+constexpr unsigned kMantissaBitCount = 3;
+
+}  // namespace
+
+RateController::RateController(std::size_t disk_count)
+    : min_bytes_per_second_(std::clamp(static_cast<double>(disk_count) * kMinBytesPerSecondPerDisk,
+                                       kMinBytesPerSecond, kMaxBytesPerSecondUnderLoad)),
+      max_bytes_per_second_under_load_(
+          std::clamp(static_cast<double>(disk_count) * kMaxBytesPerSecondPerDiskUnderLoad,
+                     kMaxBytesPerSecondUnderLoad, kMaxBytesPerSecond / 2)),
+      floor_bytes_per_second_(min_bytes_per_second_),
+      bytes_per_second_(std::max(kInitialBytesPerSecond, min_bytes_per_second_)),
+      baseline_seconds_(kMinTargetSeconds / 2) {}
+
+void RateController::record_guest_operation(TimePoint now, Duration latency,
+                                            std::size_t size_bytes) {
+  advance_time(now);
+  const auto microseconds =
+      static_cast<std::uint64_t>(std::max<std::int64_t>(latency / 1us, 1U << kMinLatencyBitCount));
+  const auto exponent = static_cast<unsigned>(std::bit_width(microseconds)) - 1;
+  const std::size_t index = ((exponent - kMinLatencyBitCount - 1) << kMantissaBitCount) +
+                            static_cast<unsigned>(microseconds >> (exponent - kMantissaBitCount));
+  ++window_.latency_counts[std::min(index, kLatencyBucketCount - 1)];
+  ++window_.operation_count;
+  window_.guest_bytes += std::max<std::size_t>(size_bytes, kBlockBytes) *
+                         (latency > kOverloadedLatency ? kOverloadedWeight : 1);
+}
+
+void RateController::record_work(TimePoint now, std::size_t size_bytes) {
+  advance_time(now);
+  if (now > last_work_time_ + kIdleDelay) {
+    bytes_per_second_ = std::max(kInitialBytesPerSecond, floor_bytes_per_second_);
+  }
+  last_work_time_ = now;
+  window_.work_bytes += size_bytes;
+}
+
+double RateController::Window::compute_p99_seconds() const {
+  std::size_t index = kLatencyBucketCount - 1;
+  // One slow operation is no evidence, unless it is the only one.
+  const std::uint32_t ignored_count =
+      std::min(std::max(operation_count / 100, 1U), operation_count - 1);
+  for (std::uint32_t count = latency_counts[index]; count <= ignored_count;) {
+    count += latency_counts[--index];
+  }
+  constexpr std::size_t kMantissaCount = 1U << kMantissaBitCount;
+  return std::ldexp(
+      1e-6 * static_cast<double>(kMantissaCount + index % kMantissaCount),
+      static_cast<int>(index / kMantissaCount + kMinLatencyBitCount - kMantissaBitCount));
+}
+
+double RateController::get_target_seconds() const {
+  return std::clamp(baseline_seconds_ + std::min(baseline_seconds_ / 2, kMaxAddedSeconds),
+                    kMinTargetSeconds, kMaxTargetSeconds);
+}
+
+void RateController::advance_time(TimePoint now) {
+  if (now < window_.start_time + kWindow) {
+    return;
+  }
+  if (window_.start_time != TimePoint::min()) {
+    close_window(std::chrono::duration<double>(now - window_.start_time).count());
+  }
+  window_ = {now};
+}
+
+void RateController::close_window(double seconds) {
+  const bool has_guests = window_.operation_count > 0;
+  const double max_rate = has_guests ? max_bytes_per_second_under_load_ : kMaxBytesPerSecond;
+  const double used_rate = static_cast<double>(window_.work_bytes) / seconds;
+  const double p99_seconds = has_guests ? window_.compute_p99_seconds() : 0;
+  const double p99_over_target = p99_seconds / get_target_seconds();
+  ++baseline_age_;
+  if (has_guests && (is_probing_ || p99_seconds < baseline_seconds_ / 2 ||
+                     used_rate <= kMaxBaselineRateOverFloor * floor_bytes_per_second_)) {
+    // A geometric mean, so that one stall does not hide the work's effect for long.
+    baseline_seconds_ *= std::pow(p99_seconds / baseline_seconds_, kBaselineWeight);
+    baseline_age_ = 0;
+  }
+  if (p99_over_target > 1 && !is_probing_) {
+    bytes_per_second_ *= p99_over_target > 2 ? kFastDecreaseFactor : kDecreaseFactor;
+  } else if (used_rate > kMinUsedFraction * bytes_per_second_ && !is_probing_) {
+    bytes_per_second_ *= p99_over_target < 0.5 ? kFastIncreaseFactor : kIncreaseFactor;
+  } else if (used_rate < kMinUsedFraction / 2 * bytes_per_second_ &&
+             bytes_per_second_ > kInitialBytesPerSecond) {
+    bytes_per_second_ *= kUnusedDecreaseFactor;
+  }
+  const double guest_rate = static_cast<double>(window_.guest_bytes) / seconds;
+  floor_bytes_per_second_ =
+      std::clamp(kMinShareOfGuestBytes * guest_rate, min_bytes_per_second_, max_rate);
+  bytes_per_second_ = std::clamp(bytes_per_second_, floor_bytes_per_second_, max_rate);
+  is_probing_ =
+      has_guests && baseline_age_ >= kMaxBaselineAge && get_target_seconds() > kMinTargetSeconds;
+  check_invariants();
+}
+
+void RateController::check_invariants() const {
+  KOBALT_CHECK(min_bytes_per_second_ <= floor_bytes_per_second_ &&
+               floor_bytes_per_second_ <= bytes_per_second_ &&
+               bytes_per_second_ <= kMaxBytesPerSecond);
+  KOBALT_CHECK(baseline_seconds_ > 0);
+}
+
+}  // namespace kobalt
