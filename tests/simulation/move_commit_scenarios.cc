@@ -5,6 +5,7 @@
 #include "protocol/messages/forwarding_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/repair_methods.h"
+#include "simulation/disk_inspector.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
 
@@ -262,6 +263,41 @@ void rebuild_from_recovering_source(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+std::vector<Digest> read_chunk_digests(const Parameters& parameters, ServerNode& server) {
+  DiskInspector inspector(parameters, server.get_disks().front().take_snapshot());
+  const auto lists = inspector.get_open_result().and_then([&] { return inspector.list_chunks(); });
+  require_condition(lists.has_value(), "the disk can be listed");
+  std::vector<Digest> digests;
+  std::ranges::transform(lists->front(), std::back_inserter(digests), &ChunkSummary::digest);
+  return digests;
+}
+
+/// The merges from both sources divide the chunks, but must still take all that the fresh one has.
+void merge_from_fresh_and_stale_source(Scheduler& scheduler) {
+  Parameters parameters = generate_move_parameters(scheduler, 3);
+  parameters.server.comparison_interval = 1h;
+  parameters.workload.queue_depth = 64;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  const auto [fresh, stale, restarted] = shuffle_replicas(simulation);
+  restarted->crash_process();
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  set_separated(simulation, *fresh, *stale, true);
+  lose_writes(*stale);
+  enqueue_cover(simulation, OperationKind::kWrite);
+  scheduler.run_for(500ms);
+  get_first_volume(simulation).current_node->crash_process();
+  restarted->start_process();
+  scheduler.run_for(5s);
+  require_condition(
+      read_chunk_digests(parameters, *restarted) == read_chunk_digests(parameters, *fresh),
+      "the restarted server has merged every chunk of the fresh one");
+  for (ServerNode& server : simulation.cluster.get_servers()) {
+    server.crash_process();
+  }
+  simulation.require_convergence();
+}
+
 }  // namespace
 
 std::vector<Scenario> list_move_commit_scenarios() {
@@ -274,7 +310,8 @@ std::vector<Scenario> list_move_commit_scenarios() {
           {"move_with_reports_of_earlier_move", move_with_reports_of_earlier_move},
           {"wipe_synchronized_target", wipe_synchronized_target},
           {"wipe_replica_and_target", wipe_replica_and_target},
-          {"rebuild_from_recovering_source", rebuild_from_recovering_source}};
+          {"rebuild_from_recovering_source", rebuild_from_recovering_source},
+          {"merge_from_fresh_and_stale_source", merge_from_fresh_and_stale_source}};
 }
 
 }  // namespace kobalt
