@@ -288,7 +288,7 @@ void merge_from_fresh_and_stale_source(Scheduler& scheduler) {
   scheduler.run_for(500ms);
   get_first_volume(simulation).current_node->crash_process();
   restarted->start_process();
-  scheduler.run_for(5s);
+  scheduler.run_for(1s);
   require_condition(
       read_chunk_digests(parameters, *restarted) == read_chunk_digests(parameters, *fresh),
       "the restarted server has merged every chunk of the fresh one");

@@ -19,7 +19,7 @@ constexpr double kMinTargetSeconds = 0.0025;
 /// Above this, the server is overloaded and the work stays at the floor.
 constexpr double kMaxTargetSeconds = 0.1;
 /// The work may add half of the baseline, but no more than this.
-constexpr double kMaxAddedSeconds = 0.003;
+constexpr double kMaxAddedSeconds = 0.001;
 constexpr double kBaselineWeight = 0.25;
 /// A baseline that raises the target is measured again after this many windows.
 constexpr std::uint32_t kMaxBaselineAge = 15;
