@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "io/child_process.h"
+#include "transfer/image_truncation.h"
 
 namespace kobalt {
 namespace {
@@ -46,12 +47,13 @@ Result<void> check_self_contained(const InputFile& file, const std::string& form
 
 Result<std::string> run_qemu_img(const Transfer& transfer, const InputFile& file,
                                  const std::string& command, const std::string& format,
-                                 const std::string& path) {
-  const Result<ProgramOutcome> outcome =
-      run_program({"qemu-img", command, "--output=json", "-f", format, path}, [&] {
-        transfer.loop.run_once(Duration::zero());
-        return transfer.report_progress("Checking " + file.get_name());
-      });
+                                 const std::string& path, std::vector<std::string> options = {}) {
+  options.insert(options.begin(), {"qemu-img", command, "--output=json", "-f", format});
+  options.push_back(path);
+  const Result<ProgramOutcome> outcome = run_program(std::move(options), [&] {
+    transfer.loop.run_once(Duration::zero());
+    return transfer.report_progress("Checking " + file.get_name());
+  });
   if (get_error_code(outcome) == ErrorCode::kNotFound) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "--format {} needs qemu-img and qemu-nbd; install the package qemu-utils",
@@ -70,20 +72,37 @@ Result<std::string> run_qemu_img(const Transfer& transfer, const InputFile& file
   return outcome->output;
 }
 
-Result<void> check_description(const InputFile& file, const std::string& text,
-                               bool follows_references) {
-  const nlohmann::json description = nlohmann::json::parse(text, nullptr, false);
-  if (!description.is_object()) {
+/// Returns the descriptions of the image and, if `follows_references`, of each backing file.
+Result<nlohmann::json> parse_layers(const InputFile& file, const std::string& text,
+                                    bool follows_references) {
+  nlohmann::json layers = nlohmann::json::parse(text, nullptr, false);
+  if (layers.is_object()) {
+    layers = nlohmann::json::array({layers});
+  }
+  if (!layers.is_array() || layers.empty() || !layers[0].is_object()) {
     return make_error(ErrorCode::kIoError, "`qemu-img info` has not described {}", file.get_name());
   }
-  if (description.contains("backing-filename") && !follows_references) {
-    return make_reference_error(file, "the backing file " + description["backing-filename"].dump());
+  if (layers[0].contains("backing-filename") && !follows_references) {
+    return make_reference_error(file, "the backing file " + layers[0]["backing-filename"].dump());
   }
-  if (description.value("encrypted", false)) {
+  if (layers[0].value("encrypted", false)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} is encrypted; decrypt it with `qemu-img convert` first", file.get_name());
   }
-  return {};
+  return layers;
+}
+
+Result<void> check_layers(const Transfer& transfer, const InputFile& file,
+                          const std::string& format, const std::string& path,
+                          const nlohmann::json& layers) {
+  const auto map_range = [&](ByteRange range) {
+    return run_qemu_img(transfer, file, "map", format, path,
+                        {fmt::format("--start-offset={}", range.offset_bytes),
+                         fmt::format("--max-length={}", range.size_bytes)});
+  };
+  return run_qemu_img(transfer, file, "check", format, path).and_then([&](const auto& /*report*/) {
+    return format == "vhdx" ? Result<void>() : check_not_truncated(file, layers, map_range);
+  });
 }
 
 struct HoleSearch {
@@ -114,15 +133,20 @@ Result<ConvertedImage> ConvertedImage::open_image(const Transfer& transfer, cons
   const bool follows_references = !followed_path.empty();
   std::string path =
       follows_references ? std::filesystem::absolute(followed_path).string() : file.get_proc_path();
-  // QEMU would read the missing part of a truncated image as zeros, which only its check reports.
-  const Result<std::string> checked =
+  std::vector<std::string> info_options;
+  if (follows_references) {
+    info_options.emplace_back("--backing-chain");
+  }
+  const Result<void> checked =
       (follows_references ? Result<void>() : check_self_contained(file, format))
-          .and_then([&] { return run_qemu_img(transfer, file, "info", format, path); })
-          .and_then([&](const std::string& text) {
-            return check_description(file, text, follows_references);
-          })
-          .and_then([&] { return file.check_unchanged(); })
-          .and_then([&] { return run_qemu_img(transfer, file, "check", format, path); });
+          .and_then(
+              [&] { return run_qemu_img(transfer, file, "info", format, path, info_options); })
+          .and_then(
+              [&](const std::string& text) { return parse_layers(file, text, follows_references); })
+          .and_then([&](const nlohmann::json& layers) {
+            return file.check_unchanged().and_then(
+                [&] { return check_layers(transfer, file, format, path, layers); });
+          });
   if (!checked) {
     return forward_error(checked);
   }
@@ -138,7 +162,13 @@ Result<ConvertedImage> ConvertedImage::open_image(const Transfer& transfer, cons
     return image.make_nbd_error();
   }
   image.size_bytes_ = std::max<std::int64_t>(::nbd_get_size(handle), 0);
-  return image;
+  if (format != "vhdx") {
+    return image;
+  }
+  return VhdxBlocks::read_table(file, image.size_bytes_).map([&](VhdxBlocks&& blocks) {
+    image.vhdx_blocks_ = std::move(blocks);
+    return std::move(image);
+  });
 }
 
 Result<Buffer> ConvertedImage::read_bytes(ByteRange range) const {
@@ -153,7 +183,7 @@ Result<Buffer> ConvertedImage::read_bytes(ByteRange range) const {
 }
 
 Result<std::uint64_t> ConvertedImage::find_data(std::uint64_t offset_bytes) const {
-  HoleSearch search{offset_bytes};
+  HoleSearch search{vhdx_blocks_ ? vhdx_blocks_->find_data(offset_bytes) : offset_bytes};
   while (!search.has_found_data && search.end_offset_bytes < size_bytes_) {
     if (::nbd_block_status(handle_.get(),
                            std::min(kMaxStatusBytes, size_bytes_ - search.end_offset_bytes),

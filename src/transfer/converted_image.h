@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "transfer/input.h"
+#include "transfer/vhdx_blocks.h"
 
 struct nbd_handle;
 
@@ -31,6 +33,7 @@ class ConvertedImage final : public ImageSource {
   const InputFile* file_;
   std::shared_ptr<nbd_handle> handle_;
   std::uint64_t size_bytes_ = 0;
+  std::optional<VhdxBlocks> vhdx_blocks_;
 };
 
 }  // namespace kobalt

@@ -1,10 +1,11 @@
 """`volume import --format`."""
 
+import os
 import random
 import subprocess
 
 import pytest
-from dev_cluster import MIB, run_command
+from dev_cluster import GIB, MIB, run_command
 from transfer_support import check_contents
 
 CONTENTS = (random.Random(1).randbytes(MIB + 4096) + bytes(5 * MIB) + b"text" * 65536).ljust(
@@ -17,8 +18,8 @@ def cluster(start_cluster):
     return start_cluster(servers=3, disks=1, monitors=1, partitions=256)
 
 
-def create_image(directory, name, image_format, *options):
-    (directory / "source.raw").write_bytes(CONTENTS)
+def create_image(directory, name, image_format, *options, contents=CONTENTS):
+    (directory / "source.raw").write_bytes(contents)
     path = directory / name
     run_command(
         "qemu-img",
@@ -80,3 +81,44 @@ def test_truncated_or_mislabelled_image_creates_no_volume(cluster, tmp_path):
             command = ("volume", "import", refused_path, "disk", "--format", image_format)
             assert str(refused_path) in cluster.run_refused(*command)
     assert cluster.query_json("volume", "list") == []
+
+
+def test_file_that_lacks_part_of_its_last_cluster_is_refused(cluster, tmp_path):
+    # Huffman codes of equal length make any bits a valid continuation of a compressed cluster.
+    contents = random.Random(1).randbytes(MIB // 2).hex().encode()
+    flat_option = "subformat=monolithicFlat"
+    for name, truncated_name, image_format, *options in (
+        ("plain", "plain", "qcow2"),
+        ("compressed", "compressed", "qcow2", "-c"),
+        ("sparse", "sparse", "vmdk"),
+        ("dynamic", "dynamic", "vhdx", "-o", "block_size=1M"),
+        ("external", "data", "qcow2", "-o", f"data_file={tmp_path}/data"),
+        ("split.vmdk", "split-flat.vmdk", "vmdk", "-o", flat_option),
+        ("overlay", "base", "qcow2"),
+    ):
+        if name == "overlay":
+            create_image(tmp_path, "base", "qcow2", contents=contents)
+            run_command("qemu-img", "create", "-fqcow2", "-Fqcow2", "-bbase", tmp_path / name)
+        else:
+            create_image(tmp_path, name, image_format, *options, contents=contents)
+        command = ["volume", "import", tmp_path / name, "disk", "--format", image_format]
+        command += ["--follow-backing-files"] * (name != truncated_name)
+        path = tmp_path / truncated_name
+        # The padding of a compressed image is optional.
+        os.truncate(path, len(path.read_bytes().rstrip(b"\0")) + (2 if "-c" in options else 0))
+        cluster.run_kobalt(*command)
+        check_contents(cluster, "disk", contents)
+        cluster.run_kobalt("volume", "delete", "disk")
+        os.truncate(path, path.stat().st_size - 16)
+        assert f"{path} is truncated" in cluster.run_refused(*command)
+
+
+def test_holes_of_a_vhdx_image_are_not_read(cluster, tmp_path):
+    """Reading them would outlast the command's timeout."""
+    path = tmp_path / "large"
+    run_command("qemu-img", "create", "-f", "vhdx", "-o", "block_state_zero=on", path, "8T")
+    offsets = (0, 4 * GIB - 4096, 4 * GIB, 8191 * GIB)
+    for offset_bytes in offsets:
+        run_command("qemu-io", "-f", "vhdx", "-c", f"write -P 7 {offset_bytes} 4k", path)
+    outcome = cluster.query_json("volume", "import", path, "disk", "--format", "vhdx")
+    assert outcome["copied_bytes"] == len(offsets) * 4096
