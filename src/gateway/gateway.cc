@@ -89,6 +89,26 @@ void resume_and_attach(const proto::VolumeInfo& target, const proto::AttachExpor
                          });
 }
 
+void flush_and_detach(const proto::VolumeInfo& target, ExportTable& exports,
+                      ExportCallback callback) {
+  const ExportKey key = get_export_key(target);
+  Callback<void> detach = [&exports, key,
+                           callback = std::move(callback)](const Result<void>& flushed) mutable {
+    if (const Result<void> unused = exports.check_unused(key).and_then([&] { return flushed; });
+        !unused) {
+      callback(forward_error(unused));
+    } else {
+      detach_if_exported(key, exports, std::move(callback));
+    }
+  };
+  // A shared volume's clients use no host cache, and a read would take it from the other side.
+  if (!target.standby().empty() || !exports.check_unused(key)) {
+    detach({});
+  } else {
+    exports.flush_host_cache(key, std::move(detach));
+  }
+}
+
 /// The monitors list this gateway as the holder of a volume that it does not export, if the reply
 /// to an attach was lost.
 void resume_and_detach(const proto::VolumeInfo& target, std::uint64_t start_sequence,
@@ -103,10 +123,8 @@ void resume_and_detach(const proto::VolumeInfo& target, std::uint64_t start_sequ
         } else if (is_later_attachment(exports.get_attach_sequence(key), start_sequence)) {
           callback(make_error(ErrorCode::kFenced, "'{}' was attached after start_sequence={}",
                               target.name(), start_sequence));
-        } else if (const Result<void> unused = exports.check_unused(key); !unused) {
-          callback(forward_error(unused));
         } else {
-          detach_if_exported(key, exports, std::move(callback));
+          flush_and_detach(target, exports, std::move(callback));
         }
       });
 }

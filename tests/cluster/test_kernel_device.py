@@ -102,6 +102,15 @@ def check_fenced_device(cluster, host):
     check_contents(cluster, "fenced", expected)
 
 
+def check_detach_writes_cached_data(cluster, host):
+    cluster.create_volume("cached", MIB)
+    path = cluster.attach_volume("cached", *AS_DEVICE)
+    # Only the last close of a device writes its dirty pages, and descriptor 4 prevents that.
+    host.run_command(f"exec 4<{path} && echo text >{path}")
+    cluster.run_kobalt("volume", "detach", "cached", *ON_GUEST)
+    check_contents(cluster, "cached", b"text\n".ljust(MIB, b"\0"))
+
+
 def check_migration_and_snapshot(cluster, host):
     source = connect_nbd(cluster.create_and_attach_volume(MIB, "moved"))
     path = cluster.attach_volume("moved", *AS_DEVICE, "--migrate")
@@ -128,6 +137,7 @@ def test_kernel_device(cluster, host, tmp_path):
     """The checks share one guest, because its boot takes longer than most of them."""
     check_ext4_through_faults(cluster, host, tmp_path)
     check_fenced_device(cluster, host)
+    check_detach_writes_cached_data(cluster, host)
     check_migration_and_snapshot(cluster, host)
 
 

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include <chrono>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -13,6 +14,7 @@
 
 #include "base/check.h"
 #include "config/text_file.h"
+#include "io/child_process.h"
 #include "protocol/messages/export_address.h"
 
 namespace kobalt::device {
@@ -27,6 +29,7 @@ constexpr std::uint32_t kIndexCount = 10'000;
 /// At this interval the kernel looks for requests that it has sent on a replaced socket.
 constexpr int kRepeatIntervalMilliseconds = 1000;
 constexpr std::uint64_t kSysfsSectorBytes = 512;
+constexpr std::chrono::seconds kFlushTimeout{20};
 
 fs::path get_sysfs_path(std::uint32_t index) { return fmt::format("/sys/block/nbd{}", index); }
 
@@ -77,6 +80,17 @@ void remove_link_and_device(const std::string& identifier, std::uint32_t index) 
   if (const Result<void> disconnected = disconnect_device(index); !disconnected) {
     spdlog::warn("{}", disconnected.error().message);
   }
+}
+
+/// Returns their directories in sysfs.
+std::vector<fs::path> list_device_and_partitions(std::uint32_t index) {
+  std::vector<fs::path> directories = list_directory(get_sysfs_path(index));
+  std::erase_if(directories, [](const fs::path& path) {
+    std::error_code error;
+    return !fs::exists(path / "partition", error);
+  });
+  directories.push_back(get_sysfs_path(index));
+  return directories;
 }
 
 bool is_listed_as_source(const fs::path& table_path, const std::string& name) {
@@ -188,12 +202,8 @@ Result<void> grow_device(std::uint32_t index, const DeviceSettings& settings) {
 }
 
 Result<void> check_device_unused(std::uint32_t index) {
-  std::vector<fs::path> device_directories = list_directory(get_sysfs_path(index));
   std::error_code error;
-  std::erase_if(device_directories,
-                [&](const fs::path& path) { return !fs::exists(path / "partition", error); });
-  device_directories.push_back(get_sysfs_path(index));
-  for (const fs::path& directory : device_directories) {
+  for (const fs::path& directory : list_device_and_partitions(index)) {
     const std::string name = directory.filename();
     // /sys/fs also shows the mounts of other namespaces, but not those of every file system.
     const bool is_mounted =
@@ -209,6 +219,31 @@ Result<void> check_device_unused(std::uint32_t index) {
     }
   }
   return {};
+}
+
+Result<void> flush_device(std::uint32_t index, const std::stop_token& stop_token) {
+  // No signal interrupts fsync. In a thread of the gateway, it would keep a killed gateway's lock
+  // from the successor that it waits for. The shell is a child that a timeout can kill.
+  std::vector<std::string> arguments{"sh", "-c", R"(sync "$@" & wait $!)", "sh"};
+  for (const fs::path& directory : list_device_and_partitions(index)) {
+    arguments.push_back("/dev/" + directory.filename().string());
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kFlushTimeout;
+  const auto check_progress = [&]() -> Result<void> {
+    if (stop_token.stop_requested() || std::chrono::steady_clock::now() > deadline) {
+      return make_error(ErrorCode::kInUse, "{} is still writing its cached data; try again",
+                        get_device_path(index));
+    }
+    return {};
+  };
+  return run_program(std::move(arguments), check_progress)
+      .and_then([&](const ProgramOutcome& outcome) -> Result<void> {
+        if (outcome.exit_status != 0) {
+          return make_error(ErrorCode::kIoError, "cannot write the cached data of {}: {}",
+                            get_device_path(index), outcome.error_output);
+        }
+        return {};
+      });
 }
 
 }  // namespace kobalt::device

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <mutex>
 #include <set>
+#include <stop_token>
 #include <string>
 
 #include "gateway/device/nbd_driver.h"
@@ -55,5 +56,9 @@ Result<void> grow_device(std::uint32_t index, const DeviceSettings& settings);
 /// Fails with kInUse if the device or one of its partitions is mounted, or is part of another
 /// device. It does not open the device, which would read its partition table.
 Result<void> check_device_unused(std::uint32_t index);
+
+/// Writes the dirty pages of the device and its partitions. Blocks until the export has served
+/// them, a timeout, or a request to stop.
+Result<void> flush_device(std::uint32_t index, const std::stop_token& stop_token);
 
 }  // namespace kobalt::device

@@ -35,6 +35,7 @@ DeviceServer::DeviceServer(LinuxEventLoop& loop, ServerResources& resources, Buf
 }
 
 DeviceServer::~DeviceServer() {
+  flush_stop_source_.request_stop();
   // The claim of a suspended export lasts until the process exits.
   if (state_ == State::kServing) {
     registry_.remove_claim(settings_.identifier);
@@ -60,6 +61,25 @@ Result<void> DeviceServer::check_unused() const {
   return index_ ? check_device_unused(*index_) : Result<void>();
 }
 
+void DeviceServer::flush_host_cache(Callback<void> callback) {
+  if (!index_ || settings_.is_read_only) {
+    callback({});
+    return;
+  }
+  const auto result = std::make_shared<Result<void>>();
+  loop_.run_in_background(
+      [result, index = *index_, stop_token = flush_stop_source_.get_token()] {
+        *result = flush_device(index, stop_token);
+      },
+      lifetime_.guard([this, result, callback = std::move(callback)]() mutable {
+        if (state_ != State::kServing) {
+          callback(make_error(ErrorCode::kUnavailable, "the gateway is stopping"));
+        } else {
+          callback(volume_.is_fenced() ? Result<void>() : *result);
+        }
+      }));
+}
+
 void DeviceServer::stop_serving() {
   if (std::exchange(state_, State::kStopped) == State::kStopped) {
     return;
@@ -78,6 +98,7 @@ void DeviceServer::stop_serving() {
 
 void DeviceServer::suspend_serving() {
   state_ = State::kSuspended;
+  flush_stop_source_.request_stop();
   server_.suspend_connections();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <stop_token>
 
 #include "base/lifetime.h"
 #include "gateway/host/server_resources.h"
@@ -28,6 +29,7 @@ class DeviceServer final : public ExportServer, private ClientGate {
   }
   void wait_until_ready(Callback<void> callback) override;
   [[nodiscard]] Result<void> check_unused() const override;
+  void flush_host_cache(Callback<void> callback) override;
   void stop_serving() override;
   void suspend_serving() override;
 
@@ -64,6 +66,8 @@ class DeviceServer final : public ExportServer, private ClientGate {
   bool is_updating_ = false;
   bool has_update_failed_ = false;
   std::vector<Callback<void>> readiness_callbacks_;
+  /// Ends a running flush_host_cache.
+  std::stop_source flush_stop_source_;
   nbd::Server server_;
   Timer update_timer_;
   Lifetime lifetime_;

@@ -24,6 +24,10 @@ class Export final : private ClientGate {
   [[nodiscard]] Result<void> check_unused() const {
     return is_serving() ? server_->check_unused() : Result<void>();
   }
+  /// Does nothing for a fenced export. See ExportServer.
+  void flush_host_cache(Callback<void> callback) {
+    is_serving() ? server_->flush_host_cache(std::move(callback)) : callback({});
+  }
   /// Takes all but the clients from `state`, which is of the same session.
   void update_state(proto::LocalExport state);
 

@@ -44,6 +44,9 @@ class ExportServer {
   virtual void wait_until_ready(Callback<void> callback) { callback({}); }
   /// Fails with kInUse if stop_serving would lose data that this machine's kernel has cached.
   [[nodiscard]] virtual Result<void> check_unused() const { return {}; }
+  /// Completes when the volume has the writes that this machine's kernel has cached for the
+  /// clients. May read from the volume. `callback` may destroy the server.
+  virtual void flush_host_cache(Callback<void> callback) { callback({}); }
 
   /// Closes the listeners and the connections. Requests that are running on the volume continue.
   virtual void stop_serving() = 0;

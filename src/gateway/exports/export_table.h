@@ -33,6 +33,10 @@ class ExportTable {
   [[nodiscard]] Result<void> check_unused(const ExportKey& key) const {
     return has_export(key) ? exports_.at(key)->check_unused() : Result<void>();
   }
+  /// See Export::flush_host_cache.
+  void flush_host_cache(const ExportKey& key, Callback<void> callback) {
+    has_export(key) ? exports_.at(key)->flush_host_cache(std::move(callback)) : callback({});
+  }
 
   /// Removes the saved state of a snapshot, unless it is exported.
   void discard_saved_export(const ExportKey& key);
