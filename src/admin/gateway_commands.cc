@@ -4,6 +4,8 @@
 #include <system_error>
 #include <tuple>
 
+#include "protocol/gateway_release.h"
+
 namespace kobalt {
 namespace {
 
@@ -19,13 +21,40 @@ proto::CallGatewayRequest make_call_request(const std::string& gateway_name,
   return request;
 }
 
+Result<void> check_local_release(Session& session, const std::string& gateway_name,
+                                 const proto::GatewayCommand& command) {
+  const std::optional<Feature> feature = find_required_feature(command);
+  if (!feature) {
+    return {};
+  }
+  RpcChannel channel(
+      session.get_rpc_context(),
+      get_gateway_control_address(session.get_config().runtime_directory, gateway_name));
+  // Any reply follows the negotiation of the version.
+  const auto exports = session.get_loop().wait_for_result<proto::ListExportsReply>(
+      [&](Callback<proto::ListExportsReply> callback) {
+        channel.call_method(kListExports, proto::Empty(), kGatewayTimeout, std::move(callback));
+      });
+  const std::optional<ClusterVersion> version = channel.get_last_peer_version();
+  if (version && !is_enabled(*version, *feature)) {
+    return make_error(ErrorCode::kFailedPrecondition, "gateway {} {}", gateway_name,
+                      kOutdatedGatewayMessage);
+  }
+  return version ? Result<void>() : exports.map(kIgnoreReply);
+}
+
 Result<proto::ExportInfo> call_local_gateway(Session& session, const std::string& gateway_name,
                                              const proto::GatewayCommand& command) {
   Result<proto::ExportInfo> reply =
-      command.has_attach()
-          ? session.call_gateway(gateway_name, kAttachExport, command.attach(), kGatewayTimeout)
-          : session.call_gateway(gateway_name, kDetachExport, command.detach(), kGatewayTimeout)
-                .map([](const proto::Empty& /*reply*/) { return proto::ExportInfo(); });
+      check_local_release(session, gateway_name, command).and_then([&] {
+        return command.has_attach()
+                   ? session.call_gateway(gateway_name, kAttachExport, command.attach(),
+                                          kGatewayTimeout)
+                   : session
+                         .call_gateway(gateway_name, kDetachExport, command.detach(),
+                                       kGatewayTimeout)
+                         .map([](const proto::Empty& /*reply*/) { return proto::ExportInfo(); });
+      });
   if (!reply && is_transient_error(reply.error())) {
     return make_error(reply.error().code,
                       "gateway {}: {}; check that it runs on this machine, and `kobalt status`",

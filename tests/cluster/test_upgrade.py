@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from api_client import ApiClient
 from dev_cluster import (
     BIN_DIRECTORY,
     BLOCK_BYTES,
@@ -316,6 +317,18 @@ def test_absent_disk_of_a_replaced_server_prevents_no_stop(start_previous_cluste
         cluster.wait_for_problem("server 1: .*disk .* is offline")
     cluster.wait_until_healthy()
     cluster.run_kobalt("server", "ok-to-stop", 1)
+
+
+def test_previous_gateway_is_not_asked_for_a_device(start_cluster, previous):
+    cluster = start_cluster(servers=3, disks=1, monitors=1, partitions=256)
+    cluster.create_volume("data", MIB)
+    with attach_to_previous_gateway(cluster, previous):
+        message = cluster.run_refused("volume", "attach", "data", "--protocol", "device")
+        assert "runs the previous release" in message
+        body = {"gateway": "gateway-1", "protocol": "device"}
+        reply = ApiClient(cluster).send_request("POST", "/v1/volumes/data/attach", body)
+        assert "runs the previous release" in reply.json["error"]["message"]
+        assert not cluster.query_json("volume", "info", "data")["holder"]
 
 
 def test_gateway_that_returned_to_the_previous_release_is_up(start_cluster, previous):

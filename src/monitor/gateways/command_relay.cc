@@ -1,10 +1,12 @@
 #include "monitor/gateways/command_relay.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "monitor/catalog/volume_record.h"
 #include "monitor/gateways/attachment_records.h"
 #include "monitor/gateways/report_batching.h"
+#include "protocol/gateway_release.h"
 
 namespace kobalt {
 namespace {
@@ -28,6 +30,7 @@ void CommandRelay::add_poll(const proto::GatewayReport& report, Responder respon
     finish_command({key.first, result.command_id()}, result);
   }
   answer_poll(key);
+  refuse_unsupported_commands(key.first, responder.get_caller().version);
   if (polls_.size() == kMaxHeldPollCount) {
     proto::GatewayInstructions instructions = build_instructions(report);
     instructions.set_next_poll_delay_microseconds(
@@ -85,8 +88,24 @@ proto::GatewayInstructions CommandRelay::build_instructions(
   return instructions;
 }
 
+void CommandRelay::refuse_unsupported_commands(const std::string& gateway_name,
+                                               ClusterVersion version) {
+  std::vector<Key> keys;
+  for (auto command = commands_.lower_bound({gateway_name, 0});
+       command != commands_.end() && command->first.first == gateway_name; ++command) {
+    if (const std::optional<Feature> feature = find_required_feature(command->second.request);
+        feature && !is_enabled(version, *feature)) {
+      keys.push_back(command->first);
+    }
+  }
+  for (const Key& key : keys) {
+    fail_command(key, {ErrorCode::kFailedPrecondition, std::string(kOutdatedGatewayMessage)});
+  }
+}
+
 void CommandRelay::answer_poll(const Key& key) {
   if (auto poll = polls_.extract(key)) {
+    refuse_unsupported_commands(key.first, poll.mapped().responder.get_caller().version);
     poll.mapped().responder.send_reply(build_instructions(poll.mapped().request));
   }
 }

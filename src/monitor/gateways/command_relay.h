@@ -48,6 +48,8 @@ class CommandRelay {
 
   [[nodiscard]] proto::GatewayInstructions build_instructions(
       const proto::GatewayReport& report) const;
+  /// Fails the commands that a gateway of `version` would misread.
+  void refuse_unsupported_commands(const std::string& gateway_name, ClusterVersion version);
   void answer_poll(const Key& key);
   void deliver_commands(const std::string& gateway_name);
   void check_command(const Key& key);
