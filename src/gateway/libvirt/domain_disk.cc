@@ -53,8 +53,10 @@ std::optional<std::string> find_domain_uuid(std::string_view command_line) {
 
 std::optional<DomainDisk> find_domain_disk(std::string_view xml, std::string_view socket_name) {
   const std::string path_end = fmt::format("/{}'", socket_name);
+  // An earlier element of this name is part of <metadata>.
+  const std::string_view devices = xml.substr(std::min(xml.rfind("<devices>"), xml.size()));
   const std::vector<std::string> elements =
-      absl::StrSplit(std::string(find_between(xml, "<devices>", "</devices>")), "<disk ");
+      absl::StrSplit(std::string(find_between(devices, "<devices>", "</devices>")), "<disk ");
   for (const std::string_view rest : elements) {
     const std::string_view disk = rest.substr(0, rest.find("</disk>"));
     const std::string_view sources = disk.substr(0, disk.find("<mirror"));

@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr std::string_view kDomain = R"(<domain type='kvm' id='1'><devices>
+constexpr std::string_view kDomain = R"(<domain type='kvm' id='1'>
+<metadata><vm xmlns="urn:panel"><devices><nic/></devices></vm></metadata><devices>
   <disk type='network' device='disk'>
     <driver name='qemu' type='raw' error_policy='stop' rerror_policy='stop'/>
     <source protocol='nbd' name='vm-1'><host transport='unix' socket='/run/kobalt/a1.sock'/></source>

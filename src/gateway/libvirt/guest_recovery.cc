@@ -57,13 +57,19 @@ Result<NextStep> GuestRecovery::run_pass(ConnectionState connection,
   if (!status) {
     return forward_error(status);
   }
+  const bool needs_reconnect =
+      connection == ConnectionState::kMissing || connection == ConnectionState::kUnused;
   if (absl::StrContains(*status, "\npaused (I/O error)")) {
-    return resume_guest(connection);
+    if (absl::StrContains("\n" + *status, "\n" + disk_->target + ": ")) {
+      return resume_guest(connection);
+    }
+    // Another disk has paused the guest, and may be fenced or full.
+    return needs_reconnect ? trigger_reconnect() : NextStep::kRepeatLater;
   }
   if (!absl::StrContains(*status, "\nrunning (")) {
     return NextStep::kRepeatLater;
   }
-  if (connection == ConnectionState::kMissing || connection == ConnectionState::kUnused) {
+  if (needs_reconnect) {
     return trigger_reconnect();
   }
   return connection == ConnectionState::kOutdated ? check_safe_disconnect()
