@@ -89,7 +89,7 @@ void StoreWorkload::note_detected_damage() {
 }
 
 bool StoreWorkload::restore_chunk(const ChunkKey& key) {
-  const Result<ChunkInspection> inspection = harness_.inspect_chunk(key);
+  Result<ChunkInspection> inspection = harness_.inspect_chunk(key);
   if (!inspection || inspection->lost_slots.none()) {
     return false;
   }
@@ -113,7 +113,13 @@ bool StoreWorkload::restore_chunk(const ChunkKey& key) {
       history = {std::move(*model)};
       return true;
     }
-    EXPECT_EQ(result.error().code, ErrorCode::kNoSpace);
+    if (result.error().code == ErrorCode::kConflict) {
+      // The layers exceed one commit. The store has taken some, and marked every slot as lost.
+      inspection = harness_.inspect_chunk(key);
+      EXPECT_TRUE(inspection.value().lost_slots.all()) << result.error().message;
+    } else {
+      EXPECT_EQ(result.error().code, ErrorCode::kNoSpace);
+    }
   }
 
   EXPECT_TRUE(restore_from({}));

@@ -1,0 +1,19 @@
+# The crash test rejected correct histories of split writes
+
+`CrashTest.EveryResultMatchesModel` failed with "no order explains" in 3 of seeds 1 to 600 of the development build, and in none of an optimized
+build, in which the same seeds give other histories. The store was right each time.
+
+| Seeds | History | Gap in the search |
+|---|---|---|
+| 72 | A write of 263 blocks failed with `ENOSPC`, and stored its first 128 and its last 7. | It tried only prefixes. The workload's estimate of free space is no guarantee. |
+| 268, 594 | A summary was running while a later write was stored in pieces. | It applied all pieces at once, so it never saw the digest between two of them. |
+
+The search now applies the pieces one by one. Only if no prefix explains the history does it try subsets with gaps, and never for a write that succeeded.
+There are up to 2^19 subsets, so it tries those that the later reads suggest. That can reject a correct history, but accepts no wrong one.
+`event_search_test.cc` checks both directions.
+
+Seed 1201 failed for another reason. `restore_slots` returned its documented `kConflict` for layers that exceed one commit, and the workload expected only `kNoSpace`.
+It now requires that every slot is marked as lost, and restores the chunk again.
+
+Seed 1918 still fails, the only one of about 2,000. With 0.2% of the reads failing, an open returns `kIoError` with "reads fail all over the disk". By the code, the retries
+at the end of the log collect failed probes of both superblocks, even from different attempts. That errs on the safe side, since the alternative is to take an outage for damage, so it is unchanged.
