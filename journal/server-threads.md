@@ -12,7 +12,7 @@ by itself.
 
 ## Options
 
-Only the last was built. The others were rejected by reasoning.
+Release 0.2.0 has the last. The others were rejected by reasoning, and the third [replaced it later](#binding-loops-to-threads).
 
 | Option | Objection |
 |---|---|
@@ -99,3 +99,64 @@ Buffers are allocated by a connection's loop and released by a disk's.
 | The first 16 MiB of huge pages are reserved at the start. | -0.3 to 2.9 MiB, at about 10 MiB more in total |
 
 The test cannot see large buffers that leak within the reserve.
+
+## Binding loops to threads
+
+At the main job's peak every server of 0.2.0 ran eight threads at about 25% each, and every loop moved between them on almost
+every turn. The replacement binds each loop to a thread and divides the loops by measured load. It has no shared mutex, and
+tasks within a thread need no system call.
+
+All runs below have six servers, three gateways and the 36 busy guests at depth 16, with TLS on tmpfs. They last 1 to 1.5 s.
+A rule is written as the load and the cycle duration above which a thread is split.
+
+### On an idle machine
+
+A 32-core AMD EPYC virtual machine, which the cluster and the guests nearly saturate. One run each, so differences of 5% mean
+nothing. These builds measured load as CPU time, and merged only after 20 consecutive samples.
+
+| Scheduler | Busy threads per server | 4 KiB peak | Servers' CPU per I/O | p99 at 170,000 IOPS | Mixed peak |
+|---|---|---|---|---|---|
+| 0.2.0 | 8 | 213,000 | 55 µs | 7.6 ms | 53,000 |
+| 55%, 100 µs | 5 or more | 241,000 | 59 µs | 8.1 ms | 55,000 |
+| 75%, 80 µs | 4 | 255,000 | 51 µs | 8.1 ms | 56,000 |
+| 75%, 200 µs | 4 | 231,000 and 245,000 | 50 and 53 µs | 13.4 ms | 54,000 |
+| 75%, 500 µs | 3 to 4 | 263,000 | 47 µs | 6.0 ms | 59,000 |
+| 90%, 200 µs | 3 | 269,000 | 43 µs | 5.2 ms | 58,000 |
+| 75%, 200 µs, `--busy-poll 2ms` | 4 to 5 | 274,000 | 75 µs | | |
+
+With 40 servers, 0.2.0 reached 205,000 and the rule "75%, 200 µs" 193,000 on one thread per server; at mixed sizes 52,000 and
+55,000. With `--busy-poll 2ms` the median at depth 1 was 84 µs for reads and 106 µs for writes; the run to compare with was lost.
+The gain of `--pin-threads` alone was not measured.
+
+### On a machine without an idle core
+
+Here a thread waited for a core as long as it ran. The clusters ran alternately, and each row has its own runs of 0.2.0.
+
+| Rule, with load as elapsed time | Busy threads | 4 KiB peak, of 0.2.0's | p99 at the peak, ms | That of 0.2.0 |
+|---|---|---|---|---|
+| 90%, 500 µs | 2 | 69, 76, 69% | 6.9 to 7.5 | 7.6 to 8.9 |
+| 75%, 400 µs | 3 | 79, 90, 81% | 7.1 to 7.7 | 7.6 to 8.9 |
+| **65%, 500 µs, chosen** | 4 | 96, 97, 91% | 4.6 to 6.0 | 6.3 to 7.2 |
+| 50%, 500 µs | 5 | 103, 107, 100% | 4.5 to 5.6 | 6.3 to 7.2 |
+
+Two threads with long cycles wait for each other, so neither reaches 90% although requests queue. The chosen rule therefore
+relies on the cycle duration, and accepts a lower load. It was not run on the idle machine. At 170,000 IOPS its median was
+1.1 to 1.3 ms against 0.7 to 0.8: a bound loop waits while its thread is preempted, and the old pool ran it elsewhere.
+
+### Wrong guesses
+
+- **That scheduling was half of the cost.** Binding saved 3 to 22% of the CPU time per I/O. On the idle machine 21% of the
+  samples remained in context switches and wake-ups, and each further thread adds to that.
+- **That small cuts could save the rest.** A profile at 4 KiB has 35% in the kernel, 21% in the store, 12% in TLS and checksums,
+  3% in callback wrappers, 2% in the allocator and 1% in clock reads. No function of the request path has over 1%. None was changed.
+- **That load should be CPU time,** so that a preempted thread is not split. A server without cores of its own then stays on too
+  few threads.
+- **That a quiet server would gain.** At 5,000 IOPS it costs 120 to 136 µs per I/O, against 124 before and 112 with `--threads 1`.
+
+A request still crosses up to four threads. The next experiment is to let the thread that delivers tasks run the main loop's
+turn when that loop's thread sleeps, which leaves two.
+
+### Polling on confined cores
+
+`PollingPolicy` compared the machine's runnable threads with the process's allowed cores, so a pinned thread never polled. A
+confined thread now also polls if it was not preempted in the last 20 ms.

@@ -67,7 +67,9 @@ void LinuxEventLoop::run_once(Duration max_wait) {
 
 void LinuxEventLoop::run_turn(std::vector<Task>& tasks, bool has_events) {
   KOBALT_CHECK(!std::exchange(is_running_, true));
-  update_time();
+  if (!has_events) {
+    update_time();
+  }
   if (has_events || timers_.get_earliest_deadline() <= time_ - kLateTimerDelay) {
     poller_.collect_events(false);
     update_time();
@@ -149,8 +151,9 @@ void LinuxEventLoop::wait_for_events(TimePoint deadline) {
     poller_.collect_events(false);
     return;
   }
-  if (polling_policy_.should_poll(time_)) {
-    const TimePoint poll_deadline = std::min(deadline, time_ + PollingPolicy::kPollDuration);
+  if (const Duration duration = polling_policy_.choose_poll_duration(time_);
+      duration > Duration::zero()) {
+    const TimePoint poll_deadline = std::min(deadline, time_ + duration);
     for (; time_ < poll_deadline; update_time()) {
       if (poller_.collect_events(false)) {
         polling_policy_.record_poll(true);

@@ -76,12 +76,21 @@ TEST(PollingPolicyTest, StopsPollingAfterFailuresExceptForProbes) {
   }
   int poll_count = 0;
   for (int index = 0; index < 1000; ++index) {
-    if (policy.should_poll(TimePoint::clock::now())) {
+    if (policy.choose_poll_duration(TimePoint::clock::now()) > Duration::zero()) {
       ++poll_count;
       policy.record_poll(false);
     }
   }
   EXPECT_LT(poll_count, 25);
+}
+
+TEST(PollingPolicyTest, IgnoresFailuresWithAFixedDuration) {
+  PollingPolicy policy;
+  PollingPolicy::set_fixed_duration(std::chrono::milliseconds(2));
+  policy.record_poll(false);
+  EXPECT_EQ(policy.choose_poll_duration(TimePoint::clock::now()), std::chrono::milliseconds(2));
+  PollingPolicy::set_fixed_duration(Duration::zero());
+  EXPECT_EQ(policy.choose_poll_duration(TimePoint::clock::now()), Duration::zero());
 }
 
 }  // namespace

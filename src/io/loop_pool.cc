@@ -1,258 +1,178 @@
 #include "io/loop_pool.h"
 
-#include <algorithm>
-#include <array>
-#include <iterator>
-#include <limits>
+#include <pthread.h>
+
 #include <utility>
 
-#include "base/buffer.h"
+#include "base/check.h"
+#include "io/cpu_affinity.h"
 
 namespace kobalt {
 namespace {
 
-/// While loops are ready, the descriptors of the others are checked at this interval.
-constexpr Duration kCollectionInterval = std::chrono::microseconds(200);
-/// In an event, in place of a loop index.
-constexpr std::uint64_t kTimerTag = std::numeric_limits<std::uint64_t>::max();
-
-void move_tasks(std::vector<Task>& source, std::vector<Task>& destination) {
-  if (destination.empty()) {
-    destination.swap(source);
-    return;
-  }
-  std::ranges::move(source, std::back_inserter(destination));
-  source.clear();
-}
+using Seconds = std::chrono::duration<double>;
 
 }  // namespace
 
-void PooledLoop::run_exclusively(absl::FunctionRef<void()> function) {
-  pool_.run_exclusively(*this, function);
+void PooledLoop::send_task(Task task) {
+  if (sent_tasks_.empty()) {
+    pool_.main_.destinations.push_back(this);
+  }
+  sent_tasks_.push_back(std::move(task));
 }
 
-Result<std::unique_ptr<LoopPool>> LoopPool::create(std::size_t max_thread_count) {
-  return create_epoll().map([&](FileDescriptor epoll) {
-    return std::unique_ptr<LoopPool>(new LoopPool(std::move(epoll), max_thread_count));
-  });
+void PooledLoop::run_exclusively(absl::FunctionRef<void()> function) {
+  if (is_suspended()) {
+    // Only the main loop suspends others, so this call is nested.
+    function();
+    return;
+  }
+  suspend_turns();
+  deliver_tasks(sent_tasks_);
+  std::vector<Task> tasks;
+  take_tasks(tasks);
+  loop_->run_tasks(tasks);
+  function();
+  finish_turn();
+  resume_turns();
+}
+
+void PooledLoop::finish_turn() {
+  if (!returned_tasks_.empty()) {
+    pool_.main_.deliver_tasks(returned_tasks_);
+  }
+}
+
+void LoopPool::MainLoop::finish_turn() {
+  for (PooledLoop* remote : destinations) {
+    remote->deliver_tasks(remote->sent_tasks_);
+  }
+  destinations.clear();
+}
+
+Result<std::unique_ptr<LoopPool>> LoopPool::create(std::size_t max_thread_count,
+                                                   bool should_pin_threads) {
+  std::unique_ptr<LoopPool> pool(new LoopPool(max_thread_count, should_pin_threads));
+  // A busy process may have no descriptors left when it needs a further thread.
+  while (pool->threads_.size() < max_thread_count) {
+    Result<std::unique_ptr<LoopThread>> runner = LoopThread::create();
+    if (!runner) {
+      return forward_error(runner);
+    }
+    pool->threads_.push_back({.runner = std::move(*runner)});
+  }
+  return pool;
 }
 
 LoopPool::~LoopPool() {
   // The destructor of a returned task may send one.
-  main_inbox_.clear();
+  std::vector<Task> tasks;
+  main_.take_tasks(tasks);
+  tasks.clear();
   for (const auto& remote : remote_loops_) {
     remote->returned_tasks_.clear();
+    remote->take_tasks(tasks);
+    tasks.clear();
   }
 }
 
 Result<PooledLoop*> LoopPool::add_loop() {
-  return LinuxEventLoop::create().and_then([this](std::unique_ptr<LinuxEventLoop> loop) {
-    const Lock lock(mutex_);
-    return watch_loop(*loop, remote_loops_.size() + 1).map([&] {
-      auto remote = std::make_unique<PooledLoop>(*this, schedule_.add_loop(), std::move(loop));
-      return remote_loops_.emplace_back(std::move(remote)).get();
-    });
+  return LinuxEventLoop::create().map([this](std::unique_ptr<LinuxEventLoop> loop) {
+    remote_loops_.push_back(std::make_unique<PooledLoop>(*this, std::move(loop)));
+    busy_durations_.emplace_back();
+    placement_.add_loop();
+    if (main_.loop != nullptr) {
+      apply_placement();
+    }
+    return remote_loops_.back().get();
   });
 }
 
-Result<void> LoopPool::run(LinuxEventLoop& main_loop) {
-  KOBALT_CHECK(std::exchange(main_loop_, &main_loop) == nullptr);
-  return watch_descriptor(timer_.get_number(), {EPOLLIN | EPOLLET, {.u64 = kTimerTag}})
-      .and_then([&] { return watch_loop(main_loop, LoopSchedule::kMainLoopIndex); })
-      .map([this] {
-        run_thread(0);
-        helper_threads_.clear();
-      });
-}
-
-Result<void> LoopPool::watch_loop(LinuxEventLoop& loop, std::size_t loop_index) const {
-  return watch_descriptor(loop.get_poller().get_descriptor(), {EPOLLIN, {.u64 = loop_index}});
-}
-
-Result<void> LoopPool::watch_descriptor(int descriptor, epoll_event event) const {
-  if (::epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
-    return make_system_error(ErrorCode::kUnavailable, "cannot watch a descriptor");
+void LoopPool::run(LinuxEventLoop& main_loop) {
+  KOBALT_CHECK(std::exchange(main_.loop, &main_loop) == nullptr);
+  if (should_pin_threads_) {
+    pin_thread(0);
   }
-  return {};
-}
-
-void LoopPool::run_exclusively(PooledLoop& remote, absl::FunctionRef<void()> function) {
-  Lock lock(mutex_);
-  if (schedule_.is_suspended(remote.index_)) {
-    // Only the main loop suspends others, so this call is nested.
-    lock.unlock();
-    function();
-    return;
+  apply_placement();
+  LoopThread& runner = *threads_[0].runner;
+  TimePoint sample_time = LinuxEventLoop::read_clock();
+  while (!main_loop.is_stop_requested()) {
+    // A pool on one thread has nothing to merge, so only its work makes a sample due.
+    const TimePoint due_time = sample_time + LoopPlacement::kSampleInterval;
+    const TimePoint now = runner.run_cycle(get_thread_count() > 1 ? due_time : TimePoint::max());
+    const Seconds work(runner.get_cycle_sums().seconds - threads_[0].cycle_sums.seconds);
+    if (now >= due_time && (get_thread_count() > 1 || 2 * work >= LoopPlacement::kSampleInterval)) {
+      sample_load(now - std::exchange(sample_time, now));
+    }
   }
-  schedule_.set_suspended(remote.index_, true);
-  suspension_condition_.wait(lock, [&] { return !schedule_.is_running(remote.index_); });
-  std::vector<Task> tasks = std::exchange(remote.inbox_, {});
-  lock.unlock();
-
-  move_tasks(remote.sent_tasks_, tasks);
-  remote.loop_->run_tasks(tasks);
-  function();
-
-  lock.lock();
-  schedule_.set_suspended(remote.index_, false);
-  finish_remote_turn(remote, remote.loop_->get_ready_time(), LinuxEventLoop::read_clock());
+  for (Thread& thread : threads_) {
+    thread.handle.request_stop();
+    thread.runner->interrupt_wait();
+    thread.handle = {};
+  }
+  main_.loop = nullptr;
 }
 
-void LoopPool::ThreadState::trim_memory_if_due(Lock& lock, TimePoint now) {
-  if (now >= next_trim_time) {
-    next_trim_time = now + Buffer::kTrimInterval;
-    lock.unlock();
-    Buffer::trim_pool();
-    lock.lock();
+BoundLoop& LoopPool::get_bound_loop(std::size_t loop_index) {
+  if (loop_index == 0) {
+    return main_;
+  }
+  return *remote_loops_[loop_index - 1];
+}
+
+Duration LoopPool::Thread::measure_cycle_duration() {
+  const LoopThread::CycleSums sums = runner->get_cycle_sums();
+  const double seconds = sums.seconds - cycle_sums.seconds;
+  if (seconds > 0) {
+    // Weighted by duration, because a request is more likely to arrive during a long cycle.
+    const Seconds mean((sums.squared_seconds - cycle_sums.squared_seconds) / seconds);
+    cycle_duration = std::chrono::duration_cast<Duration>(mean);
+    cycle_sums = sums;
+  }
+  return cycle_duration;
+}
+
+void LoopPool::sample_load(Duration elapsed) {
+  std::vector<Duration> cycle_durations(get_thread_count());
+  for (std::size_t index = 0; index < cycle_durations.size(); ++index) {
+    cycle_durations[index] = threads_[index].measure_cycle_duration();
+  }
+  std::vector<double> loop_loads(busy_durations_.size());
+  for (std::size_t index = 0; index < loop_loads.size(); ++index) {
+    const Duration total = get_bound_loop(index).get_busy_duration();
+    loop_loads[index] = Seconds(total - std::exchange(busy_durations_[index], total)) / elapsed;
+  }
+  if (placement_.record_sample(loop_loads, cycle_durations)) {
+    apply_placement();
   }
 }
 
-void LoopPool::run_thread(LoopSchedule::ThreadIndex thread_index) {
-  ThreadState thread{.index = thread_index, .busy_start_time = LinuxEventLoop::read_clock()};
-  Lock lock(mutex_);
-  while (!is_stopping_) {
-    const TimePoint now = LinuxEventLoop::read_clock();
-    thread.trim_memory_if_due(lock, now);
-    if (now >= next_collection_time_ && schedule_.find_ready_time() <= now) {
-      collect_events(lock, false);
-    } else if (const std::optional<LoopSchedule::Turn> turn =
-                   schedule_.start_turn(thread_index, now)) {
-      run_turn(lock, thread, *turn, now);
-    } else {
-      wait_for_work(lock, thread, now);
+void LoopPool::apply_placement() {
+  std::vector<std::vector<BoundLoop*>> loops(threads_.size());
+  for (std::size_t index = 1; index < busy_durations_.size(); ++index) {
+    loops[placement_.get_thread_index(index)].push_back(&get_bound_loop(index));
+  }
+  // It follows the others, so that one turn handles the tasks of them all.
+  loops[0].push_back(&main_);
+  for (std::size_t index = 0; index < threads_.size(); ++index) {
+    Thread& thread = threads_[index];
+    thread.runner->assign_loops(std::move(loops[index]));
+    if (index > 0 && index < get_thread_count() && !thread.handle.joinable()) {
+      thread.handle = std::jthread(
+          [this, index](const std::stop_token& token) { run_helper_thread(index, token); });
     }
   }
 }
 
-void LoopPool::run_turn(Lock& lock, ThreadState& thread, LoopSchedule::Turn turn, TimePoint now) {
-  PooledLoop* remote = turn.loop_index == LoopSchedule::kMainLoopIndex
-                           ? nullptr
-                           : remote_loops_[turn.loop_index - 1].get();
-  LinuxEventLoop& loop = remote != nullptr ? *remote->loop_ : *main_loop_;
-  thread.tasks.swap(remote != nullptr ? remote->inbox_ : main_inbox_);
-  const bool should_notify = add_thread_if_saturated(thread, now);
-  lock.unlock();
-
-  if (should_notify) {
-    wakeup_condition_.notify_one();
+void LoopPool::run_helper_thread(std::size_t thread_index, const std::stop_token& stop_token) {
+  ::pthread_setname_np(::pthread_self(), "kobalt-loop");
+  if (should_pin_threads_) {
+    pin_thread(thread_index);
   }
-  loop.run_turn(thread.tasks, turn.has_events);
-  const TimePoint ready_time = loop.get_ready_time();
-  const TimePoint end_time = LinuxEventLoop::read_clock();
-
-  lock.lock();
-  remote != nullptr ? finish_remote_turn(*remote, ready_time, end_time)
-                    : finish_main_turn(ready_time, end_time);
-}
-
-void LoopPool::finish_main_turn(TimePoint ready_time, TimePoint now) {
-  for (const auto& remote : remote_loops_) {
-    if (!remote->sent_tasks_.empty()) {
-      move_tasks(remote->sent_tasks_, remote->inbox_);
-      schedule_.record_tasks(remote->index_, now);
-    }
+  LoopThread& runner = *threads_[thread_index].runner;
+  while (!stop_token.stop_requested()) {
+    runner.run_cycle(TimePoint::max());
   }
-  schedule_.finish_turn(LoopSchedule::kMainLoopIndex,
-                        main_inbox_.empty() ? std::max(ready_time, now) : now);
-  if (main_loop_->is_stop_requested()) {
-    is_stopping_ = true;
-    wakeup_condition_.notify_all();
-  }
-}
-
-void LoopPool::finish_remote_turn(PooledLoop& remote, TimePoint ready_time, TimePoint now) {
-  if (!remote.returned_tasks_.empty()) {
-    move_tasks(remote.returned_tasks_, main_inbox_);
-    schedule_.record_tasks(LoopSchedule::kMainLoopIndex, now);
-  }
-  schedule_.finish_turn(remote.index_, remote.inbox_.empty() ? std::max(ready_time, now) : now);
-  if (schedule_.is_suspended(remote.index_)) {
-    suspension_condition_.notify_one();
-  }
-}
-
-bool LoopPool::add_thread_if_saturated(ThreadState& thread, TimePoint now) {
-  if (awake_count_ >= max_thread_count_ || now - thread.busy_start_time < kSaturationTime ||
-      is_polling_ || is_stopping_ || schedule_.find_ready_time() > now) {
-    return false;
-  }
-  thread.busy_start_time = now;
-  if (awake_count_++ <= helper_threads_.size()) {
-    ++pending_wakeup_count_;
-    return true;
-  }
-  helper_threads_.emplace_back([this, index = helper_threads_.size() + 1] {
-    ::pthread_setname_np(::pthread_self(), "kobalt-loop");
-    run_thread(static_cast<LoopSchedule::ThreadIndex>(index));
-  });
-  return false;
-}
-
-void LoopPool::collect_events(Lock& lock, bool is_blocking) {
-  // No other busy thread needs to collect meanwhile, unless this one is preempted.
-  next_collection_time_ = LinuxEventLoop::read_clock() + kCollectionInterval;
-  lock.unlock();
-  std::array<epoll_event, 64> storage;  // NOLINT(*-member-init): few of them are used.
-  const std::span<epoll_event> events = wait_for_epoll(epoll_, storage, is_blocking);
-  const TimePoint now = LinuxEventLoop::read_clock();
-  lock.lock();
-  next_collection_time_ = now + kCollectionInterval;
-  for (const epoll_event& event : events) {
-    if (event.data.u64 == kTimerTag) {
-      expiration_time_ = TimePoint::max();
-    } else {
-      schedule_.record_events(event.data.u64, now);
-    }
-  }
-}
-
-void LoopPool::wait_for_work(Lock& lock, ThreadState& thread, TimePoint now) {
-  // The last thread skips this call after a pause, because its wait returns the same events.
-  const bool may_be_saturated = awake_count_ > 1 || now >= next_collection_time_;
-  if (may_be_saturated && poll_for_work(lock, now)) {
-    return;
-  }
-  if (!is_polling_ && thread.polling_policy.should_poll(now)) {
-    is_polling_ = true;
-    thread.polling_policy.record_poll(poll_for_work(lock, now + PollingPolicy::kPollDuration));
-    is_polling_ = false;
-    now = LinuxEventLoop::read_clock();
-  }
-  if (const TimePoint ready_time = schedule_.find_ready_time(); ready_time > now && !is_stopping_) {
-    if (awake_count_ > 1) {
-      sleep_until_needed(lock, thread);
-    } else {
-      if (const TimePoint time = std::min(ready_time, thread.next_trim_time);
-          time < expiration_time_) {
-        expiration_time_ = time;
-        set_expiration_time(timer_.get_number(), time);
-      }
-      collect_events(lock, true);
-    }
-  }
-  thread.busy_start_time = LinuxEventLoop::read_clock();
-}
-
-bool LoopPool::poll_for_work(Lock& lock, TimePoint deadline) {
-  while (true) {
-    collect_events(lock, false);
-    const TimePoint now = LinuxEventLoop::read_clock();
-    if (const bool has_work = schedule_.find_ready_time() <= now; has_work || now >= deadline) {
-      return has_work;
-    }
-  }
-}
-
-void LoopPool::sleep_until_needed(Lock& lock, ThreadState& thread) {
-  --awake_count_;
-  lock.unlock();
-  Buffer::flush_thread_cache();
-  lock.lock();
-  const auto is_needed = [this] { return pending_wakeup_count_ > 0 || is_stopping_; };
-  while (!wakeup_condition_.wait_for(lock, Buffer::kTrimInterval, is_needed)) {
-    thread.trim_memory_if_due(lock, LinuxEventLoop::read_clock());
-  }
-  pending_wakeup_count_ -= is_stopping_ ? 0 : 1;
 }
 
 }  // namespace kobalt

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <functional>
@@ -14,6 +15,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
+void spin_for_duration(Duration duration) {
+  const TimePoint end_time = TimePoint::clock::now() + duration;
+  while (TimePoint::clock::now() < end_time) {
+  }
+}
+
 class LoopPoolTest : public testing::Test {
  protected:
   void run_pool() {
@@ -22,7 +29,7 @@ class LoopPoolTest : public testing::Test {
       ADD_FAILURE() << "the pool was not stopped within 60 s";
       main_loop->stop();
     });
-    ASSERT_TRUE(pool->run(*main_loop));
+    pool->run(*main_loop);
   }
 
   std::unique_ptr<LoopPool> pool = LoopPool::create(4).value();
@@ -30,19 +37,29 @@ class LoopPoolTest : public testing::Test {
   std::array<PooledLoop*, 3> remotes{*pool->add_loop(), *pool->add_loop(), *pool->add_loop()};
 };
 
-TEST_F(LoopPoolTest, RunsBusyLoopsConcurrently) {
+TEST_F(LoopPoolTest, SplitsBusyLoopsAndMergesIdleOnes) {
   std::atomic<std::size_t> running_count;
+  std::atomic<bool> has_run_concurrently;
   std::function<void(PooledLoop&)> keep_busy = [&](PooledLoop& remote) {
-    if (++running_count == remotes.size()) {
-      remote.return_task([this] { main_loop->stop(); });
+    if (++running_count > 1) {
+      has_run_concurrently = true;
     }
-    std::this_thread::sleep_for(2 * LoopPool::kSaturationTime);
+    spin_for_duration(300us);
     --running_count;
-    remote.get_loop().start_timer({}, [&] { keep_busy(remote); });
+    if (!has_run_concurrently) {
+      remote.get_loop().start_timer({}, [&] { keep_busy(remote); });
+    }
+  };
+  std::function<void()> stop_after_merge = [&] {
+    if (has_run_concurrently && pool->get_thread_count() == 1) {
+      main_loop->stop();
+    }
+    main_loop->start_timer(5ms, stop_after_merge);
   };
   for (PooledLoop* remote : remotes) {
     remote->send_task([&, remote] { keep_busy(*remote); });
   }
+  stop_after_merge();
   run_pool();
 }
 
@@ -52,11 +69,15 @@ TEST_F(LoopPoolTest, KeepsTheOrderOfTasksAndExclusiveCalls) {
   std::array<std::vector<std::size_t>, 3> returned;
   std::size_t sent_count = 0;
   std::size_t returned_count = 0;
+  std::size_t max_thread_count = 0;
   const auto send_number = [&](std::size_t index, std::size_t number) {
     remotes[index]->send_task([&, index, number] {
+      // This load makes the loops move while they have tasks.
+      spin_for_duration(3us);
       received[index].push_back(number);
       remotes[index]->return_task([&, index, number] {
         returned[index].push_back(number);
+        max_thread_count = std::max(max_thread_count, pool->get_thread_count());
         if (++returned_count == remotes.size() * kTaskCount) {
           main_loop->stop();
         }
@@ -80,6 +101,7 @@ TEST_F(LoopPoolTest, KeepsTheOrderOfTasksAndExclusiveCalls) {
   send_batch();
   run_pool();
 
+  EXPECT_GT(max_thread_count, 1);
   std::vector<std::size_t> expected(kTaskCount);
   std::iota(expected.begin(), expected.end(), 0);
   for (std::size_t index = 0; index < remotes.size(); ++index) {

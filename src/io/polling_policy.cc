@@ -3,12 +3,17 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <limits>
+#include <utility>
 #include <vector>
+
+#include "io/cpu_affinity.h"
 
 namespace kobalt {
 namespace {
@@ -34,19 +39,31 @@ int read_runnable_thread_count(const FileDescriptor& load_file) {
              : std::numeric_limits<int>::max();
 }
 
-}  // namespace
-
-int count_allowed_cores() {
-  cpu_set_t cores{};
-  return ::sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+/// Returns how often the kernel has taken the calling thread's core for another thread.
+std::int64_t read_preemption_count() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
 }
 
-bool PollingPolicy::should_poll(TimePoint now) {
+std::atomic<Duration>& get_fixed_duration() {
+  static constinit std::atomic<Duration> duration{};
+  return duration;
+}
+
+}  // namespace
+
+void PollingPolicy::set_fixed_duration(Duration duration) { get_fixed_duration() = duration; }
+
+Duration PollingPolicy::choose_poll_duration(TimePoint now) {
+  if (const Duration duration = get_fixed_duration(); duration > Duration::zero()) {
+    return duration;
+  }
   if (credit_ == 0 && ++waits_since_poll_ < kProbeInterval) {
-    return false;
+    return Duration::zero();
   }
   waits_since_poll_ = 0;
-  return has_idle_core(now);
+  return has_idle_core(now) ? kPollDuration : Duration::zero();
 }
 
 void PollingPolicy::record_poll(bool has_found_event) {
@@ -59,7 +76,14 @@ bool PollingPolicy::has_idle_core(TimePoint now) {
     if (!load_file_.is_open()) {
       load_file_ = FileDescriptor(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
     }
-    has_idle_core_ = read_runnable_thread_count(load_file_) < core_count_;
+    // The count covers the whole machine, so it says little about the cores of a confined thread.
+    static const auto kMachineCoreCount = static_cast<int>(::sysconf(_SC_NPROCESSORS_ONLN));
+    const int core_count = count_allowed_cores();
+    has_idle_core_ = read_runnable_thread_count(load_file_) < core_count;
+    if (!has_idle_core_ && core_count < kMachineCoreCount) {
+      const std::int64_t count = read_preemption_count();
+      has_idle_core_ = std::exchange(preemption_count_, count) == count;
+    }
   }
   return has_idle_core_;
 }

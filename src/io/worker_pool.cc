@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "io/cpu_affinity.h"
+
 namespace kobalt {
 
 void WorkerPool::submit_work(Task work) {
@@ -17,6 +19,7 @@ void WorkerPool::submit_work(Task work) {
 
 void WorkerPool::run_worker(const std::stop_token& stop_token) {
   ::pthread_setname_np(::pthread_self(), "kobalt-worker");
+  unpin_thread();
   while (true) {
     std::unique_lock lock(mutex_);
     ++idle_thread_count_;

@@ -11,6 +11,7 @@
 #include "config/decimal_options.h"
 #include "config/text_file.h"
 #include "deploy/disk_check.h"
+#include "io/cpu_affinity.h"
 #include "io/daemon.h"
 #include "io/file_block_device.h"
 #include "io/linux_event_loop.h"
@@ -43,6 +44,14 @@ struct Arguments {
   std::string read_index = "auto";
   std::string request_memory = fmt::format("{}M", MemoryBudget::kDefaultLimitBytes / kMiB);
   int thread_count = std::min(count_allowed_cores(), kMaxDefaultThreadCount);
+  /// Keeps each thread's state in one core's cache. It is off because threads that are pinned to a
+  /// shared core cannot evade its other users. Turn it on for dedicated cores. See
+  /// journal/server-threads.md.
+  bool should_pin_threads = false;
+  /// Saves the wake-up of a sleeping thread, which is over half of the latency at queue depth 1. It
+  /// is off because each thread then uses a whole core under a light load. Turn it on for dedicated
+  /// cores. See journal/server-threads.md.
+  std::string busy_poll = "0s";
   std::string http_address;
   std::string log_level = "info";
   /// Slows the disks down, so it is only for the failure benchmark. See journal/repair.md.
@@ -83,6 +92,11 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
                  fmt::format("The most cores that requests may use; default: all, up to {}",
                              kMaxDefaultThreadCount))
       ->check(CLI::Range(1, kMaxThreadCount));
+  app.add_flag("--pin-threads", arguments.should_pin_threads,
+               "Bind each thread to one of the process's cores; for dedicated cores");
+  app.add_option("--busy-poll", arguments.busy_poll,
+                 "Poll this long before sleeping, such as 2ms; for dedicated cores")
+      ->type_name("DURATION");
   app.add_option("--http-address", arguments.http_address,
                  "HOST:PORT of the metrics, or off; default: 127.0.0.1, the port plus 10000");
   app.add_flag("!--no-pacing", options.is_pacing_enabled,
@@ -148,6 +162,16 @@ Result<void> assign_loops(ServerLoops& loops, int thread_count, const RpcContext
   return loops.add_connection_loops(thread_count, context).map([&](auto connection_loops) {
     options.connection_loops = std::move(connection_loops);
   });
+}
+
+Result<void> configure_polling(const std::string& text) {
+  const Result<Duration> duration = parse_duration(text);
+  if (!duration || *duration > std::chrono::seconds(1)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--busy-poll {} is not a duration of at most 1s, such as 2ms", text);
+  }
+  PollingPolicy::set_fixed_duration(*duration);
+  return {};
 }
 
 std::string read_machine_id() {
@@ -219,8 +243,11 @@ Result<void> run_server(Arguments arguments) {
   if (!budget) {
     return forward_error(budget);
   }
+  if (auto configured = configure_polling(arguments.busy_poll); !configured) {
+    return configured;
+  }
   // It outlives the main loop, whose pending tasks may hold the Responders of remote connections.
-  const auto pool = LoopPool::create(arguments.thread_count);
+  const auto pool = LoopPool::create(arguments.thread_count, arguments.should_pin_threads);
   if (!pool) {
     return forward_error(pool);
   }
@@ -278,11 +305,15 @@ Result<void> run_server(Arguments arguments) {
     exit_result = std::move(result);
     loop.stop();
   });
-  if (arguments.thread_count == 1) {
-    loop.run();
+  if (arguments.thread_count > 1) {
+    (*pool)->run(loop);
     return exit_result;
   }
-  return (*pool)->run(loop).and_then([&] { return exit_result; });
+  if (arguments.should_pin_threads) {
+    pin_thread(0);
+  }
+  loop.run();
+  return exit_result;
 }
 
 }  // namespace
