@@ -56,8 +56,8 @@ class StoreProcess {
     if (write_blocks(100)) {
       read_chunks(expects_correct_data);
     }
-    static_cast<void>(wait_for_result<void>(
-        [&](auto callback) { store_->delete_volume(1, std::move(callback)); }));
+    static_cast<void>(wait_for_result<CollectionProgress>(
+        [&](auto callback) { store_->collect_chunks({1}, std::nullopt, std::move(callback)); }));
   }
 
  private:
