@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/messages/monitor_methods.h"
+#include "simulation/dead_server_operator.h"
 #include "simulation/fault_schedule.h"
 #include "simulation/restricted_gateways.h"
 #include "simulation/scenario.h"
@@ -275,6 +276,8 @@ void migrate_under_faults(Scheduler& scheduler) {
           random.generate_duration({}, random.choose_value<Duration>({5ms, 50ms, 500ms})));
     }
   }
+  // A lost copy beside a power cut waits for an operator (rule R10).
+  DeadServerOperator dead_server_operator(simulation);
   simulation.remove_faults();
   // The detach of a crashed process may still be pending, and then fences its successor.
   migration.execute_resize();
