@@ -30,3 +30,9 @@ The first guess, a trial that is too short, was wrong.
 The return to the earlier epoch takes about 1 ms in seed 7000062. That seed forwards every write, and the two replicas cannot reach
 each other, so each write waits 40 ms for its forwarded data before the client sends it directly. The slow operation changes part
 of a block, and waits for two such writes in turn. Only `ClientTuning::forwards_every_write` keeps forwarding after a failure.
+
+## Trials on full links of the servers
+
+Eight clients' trials of 200 ms each doubled the traffic of links that were already full. A trial now ends after 70 ms unless it has gained 1.6 times. In the
+write cases of 200 seeds, the three lowest shares of the links rose from 73, 81 and 83% to 83, 84 and 84%. `share_link_with_bulk_guest` did not change.
+The margin to the limit of 80% is small, so the bug stays listed.

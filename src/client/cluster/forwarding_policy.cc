@@ -11,6 +11,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMeasurementDuration = 200ms;
 constexpr Duration kTrialDuration = 200ms;
+/// A trial costs throughput if the servers' links are full, so one without gain ends this early.
+constexpr Duration kMinTrialDuration = 70ms;
+constexpr double kMinEarlyGain = 1.6;
 constexpr Duration kForwardingDuration = 10s;
 constexpr Duration kMinDirectDuration = 2s;
 constexpr Duration kMaxDirectDuration = 16s;
@@ -25,12 +28,15 @@ constexpr std::uint64_t kMaxFailureCount = 32;
 void ForwardingPolicy::record_write(std::uint64_t size_bytes, bool is_link_queued, TimePoint now) {
   written_bytes_ += size_bytes;
   queued_bytes_ += is_link_queued ? size_bytes : 0;
-  if (now < phase_end_time_) {
-    return;
-  }
   const auto get_bytes_per_second = [&] {
     return static_cast<double>(written_bytes_) / convert_to_seconds(now - phase_start_time_);
   };
+  const bool is_trial_futile = phase_ == Phase::kTrial &&
+                               now - phase_start_time_ >= kMinTrialDuration &&
+                               get_bytes_per_second() < kMinEarlyGain * direct_bytes_per_second_;
+  if (now < phase_end_time_ && !is_trial_futile) {
+    return;
+  }
   if (phase_ == Phase::kTrial) {
     spdlog::debug("large writes: direct_bytes_per_second={:.0f} forwarded_bytes_per_second={:.0f}",
                   direct_bytes_per_second_, get_bytes_per_second());
