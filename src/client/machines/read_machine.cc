@@ -468,6 +468,12 @@ ReadActions ReadMachine::complete_when_acknowledged(TimePoint now) {
       !is_mutated("r7_return_unacknowledged_write")) {
     return {.outcome = Outcome::kWaitsForWrite};
   }
+  // Outside this machine, a block without a version is an absent one.
+  for (BlockExtent& extent : result_->extents) {
+    if (extent.version == kOmittedVersion) {
+      extent.version = result_->seal;
+    }
+  }
   return {.outcome = Outcome::kSucceeded};
 }
 

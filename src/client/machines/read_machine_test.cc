@@ -104,6 +104,8 @@ TEST_F(ReadMachineTest, ReplyWithoutVersionsDecidesOnlyAlone) {
   const ChunkFragment write{.extents = {{kRange, BlockContent::kZero, {2, 1}}}};
   chunks.pending_writes.add_write(kCleanChunk, write);
   EXPECT_EQ(send_reply(earlier_read, member, kOmittedVersion, {1, 9}).outcome, Outcome::kSucceeded);
+  // A BlockTable would drop a block without a version.
+  EXPECT_EQ(earlier_read.take_result().extents.front().version, (Version{1, 9}));
   EXPECT_EQ(send_reply(overlapped_read, start.request_data, kOmittedVersion, {2, 1}).outcome,
             Outcome::kWaitsForWrite);
   EXPECT_FALSE(ReadMachine(chunks, {kCleanChunk, kRange}).advance_state(now).are_versions_optional);
