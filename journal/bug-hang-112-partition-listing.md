@@ -38,3 +38,18 @@ included the time for which its event loop had not run. Healthy disks were then 
   readable was merged, could replace `kNoSpace`. Any other error now wins.
 - `CrashTest` failed with seed 40 after folds became batches, and the folds were suspected. The failing chunk had no fold
   in its history, and seed 72 fails in the same way without this work.
+
+## Measurements
+
+Single runs on a shared 32-core machine, at 8,000 IOPS. The worst second's p99 and the longest I/O are in ms. The parts of
+the change were not measured separately, and 0.2.0 did not run alternately.
+
+| Case | 0.2.0 | Now |
+|---|---|---|
+| `6/large-comparison/4k` | 20, 38 | 1.0, 6 |
+| `6/large-restart/4k` | 30, 63 | 1.4, 6 |
+| `6/large-kill/4k` | 39, 79 | 3.8, 9 |
+
+`6/kill/4k` at 116,000 IOPS, with a healthy p99 of 10 ms, rebuilt at only 26 MB/s per survivor, near the floor. Its p99 was
+8 to 13 ms, except for two seconds of 52 and 109 ms, which were not traced. With an allowance of 3 ms instead of 1 ms, an
+overloaded main job served 149,000 of 172,000 IOPS during the rebuild; with 0.5 ms it served 160,000.
