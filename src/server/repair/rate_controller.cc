@@ -20,7 +20,10 @@ constexpr double kMinTargetSeconds = 0.0025;
 constexpr double kMaxTargetSeconds = 0.1;
 /// The work may add half of the baseline, but no more than this.
 constexpr double kMaxAddedSeconds = 0.001;
-constexpr double kBaselineWeight = 0.25;
+/// The baseline rises faster than it falls, so that most windows of a fluctuating p99 meet it.
+/// A probe is rare, and has the higher weight in both directions.
+constexpr double kBaselineRiseWeight = 0.3;
+constexpr double kBaselineFallWeight = 0.1;
 /// A baseline that raises the target is measured again after this many windows.
 constexpr std::uint32_t kMaxBaselineAge = 15;
 /// A window at the floor may hold one more piece than the rate pays for.
@@ -116,10 +119,12 @@ void RateController::close_window(double seconds) {
   const double p99_seconds = has_guests ? window_.compute_p99_seconds() : 0;
   const double p99_over_target = p99_seconds / get_target_seconds();
   ++baseline_age_;
-  if (has_guests && (is_probing_ || p99_seconds < baseline_seconds_ / 2 ||
-                     used_rate <= kMaxBaselineRateOverFloor * floor_bytes_per_second_)) {
+  if (has_guests &&
+      (is_probing_ || used_rate <= kMaxBaselineRateOverFloor * floor_bytes_per_second_)) {
     // A geometric mean, so that one stall does not hide the work's effect for long.
-    baseline_seconds_ *= std::pow(p99_seconds / baseline_seconds_, kBaselineWeight);
+    baseline_seconds_ *= std::pow(
+        p99_seconds / baseline_seconds_,
+        p99_seconds > baseline_seconds_ || is_probing_ ? kBaselineRiseWeight : kBaselineFallWeight);
     baseline_age_ = 0;
   }
   if (p99_over_target > 1 && !is_probing_) {

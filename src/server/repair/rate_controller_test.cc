@@ -79,6 +79,17 @@ TEST_F(RateControllerTest, RateRecoversIfTheFloorDoesNotHelp) {
   EXPECT_GT(run_work(4s, 20ms), 0.9 * RateController::kMaxBytesPerSecondUnderLoad);
 }
 
+TEST_F(RateControllerTest, FluctuatingLatencyWithAnotherCauseDoesNotHoldTheRateAtTheFloor) {
+  const auto get_latency = [this](double /*work_rate*/) {
+    constexpr std::array<Duration, 7> kLatencies{4ms, 1200us, 7ms, 4ms, 1500us, 4500us, 8ms};
+    return kLatencies.at(now.time_since_epoch() / 50ms % kLatencies.size());
+  };
+  max_work_rate = kMebibyte;
+  run_work(2s, get_latency);
+  max_work_rate = RateController::kMaxBytesPerSecond;
+  EXPECT_GT(run_work(20s, get_latency), 50 * kMebibyte);
+}
+
 TEST_F(RateControllerTest, TargetReturnsWhenTheOtherCauseEnds) {
   run_work(6s, 8ms);
   const auto get_latency = [](double work_rate) {
