@@ -32,6 +32,9 @@ In `6/kill/4k`, an epoch of 4,096 rows held a server's loop for 4 to 13 ms, and 
 | The partition list was rebuilt, and the disks' loads were counted, about 0.5 ms | Only the changed range, and only if a partition needs a disk |
 | Work for each of 2,400 changed rows | At most 1,024 per server and epoch, at the same number of rows per second |
 
+With all three changes, one run of that case had 27 uninterrupted stretches of such work of 5 ms or more, instead of 66. The longest
+was still 11.5 ms. The changes were not measured singly, and the effect on guests' latency is not measured.
+
 More epochs cost the leader more: an epoch that commits moves took it 40 to 70 ms, much of that in two scans of all retained
 copies. The epochs of a large change now skip them.
 
@@ -48,6 +51,7 @@ servers that otherwise never talk. At 400 servers that computes to 27,000 handsh
 - **Wrong guess:** the clients' connections to the new servers. They are a few hundred, and no quorum needs them.
 - A complete copy that leaves now merges nothing, and a large cluster begins one rebalance per two servers in an epoch. A full
   partition takes minutes to copy, so that limit delays no real expansion.
+- The expansion has not been run with these two changes.
 - Handshake threads at idle priority were not tried: on a saturated machine they would starve the connections that guests wait for.
 
 ## Not built
