@@ -63,9 +63,9 @@ void StoreHarness::collect_chunks(const ChunkKey& first_key,
       });
 }
 
-Result<void> StoreHarness::fold_volume(VolumeId volume_id, LayerMap layer_map) {
+Result<void> StoreHarness::fold_volume(VolumeId volume_id, const LayerMap& layer_map) {
   return wait_for_result<void>(
-      [&](auto callback) { collect_chunks({volume_id}, std::move(layer_map), callback); });
+      [&](auto callback) { collect_chunks({volume_id}, layer_map, callback); });
 }
 
 Result<void> StoreHarness::delete_volume(VolumeId volume_id) {

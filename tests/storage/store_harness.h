@@ -70,7 +70,7 @@ class StoreHarness {
   Result<void> seal_chunk(const ChunkKey& key, Version seal, Digest expected_digest);
   Result<ChunkFragment> read_fragment(const ChunkKey& key, BlockRange range = kWholeChunk,
                                       const LayerSet& layers = LayerSet(0));
-  Result<void> fold_volume(VolumeId volume_id, LayerMap layer_map);
+  Result<void> fold_volume(VolumeId volume_id, const LayerMap& layer_map);
   Result<void> delete_volume(VolumeId volume_id);
   Result<void> write_owner_record(std::string record);
 

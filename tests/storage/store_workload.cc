@@ -435,7 +435,7 @@ void StoreWorkload::submit_removal(const ChunkKey& key) {
   };
   DiskStore& store = harness_.get_store();
   if (is_fold && is_volume) {
-    harness_.collect_chunks({key.volume_id}, *removal_->layer_map, std::move(callback));
+    harness_.collect_chunks({key.volume_id}, removal_->layer_map, std::move(callback));
   } else if (is_fold) {
     store.fold_chunk(key, *removal_->layer_map, std::move(callback));
   } else if (is_volume) {
