@@ -48,13 +48,11 @@ def read_after_damaged_stray_write(start_cluster, has_power_cut, trusts_flushes=
         return handle, None
 
 
-@pytest.mark.parametrize(
-    ("has_power_cut", "trusts_flushes"), [(False, False), (True, True), (True, False)]
-)
-def test_old_block_survives_if_the_other_replicas_have_lost_nothing(
-    start_cluster, has_power_cut, trusts_flushes
-):
-    _, block = read_after_damaged_stray_write(start_cluster, has_power_cut, trusts_flushes)
+@pytest.mark.parametrize("has_power_cut", [False, True])
+def test_old_block_survives_if_the_other_replicas_have_lost_nothing(start_cluster, has_power_cut):
+    _, block = read_after_damaged_stray_write(
+        start_cluster, has_power_cut, trusts_flushes=has_power_cut
+    )
     assert block == OLD_BLOCK
 
 

@@ -207,58 +207,33 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     }
   }
 
-  /// Whether `image` has the source's version of the block, as `content`.
-  [[nodiscard]] bool has_content(const ChunkImage& image, LayerId layer_id, BlockIndex index,
-                                 BlockContent content) const {
-    const BlockTable::Block& block = image.get_layer(layer_id)[index];
-    return block.version == source_image_.get_layer(layer_id)[index].version &&
-           block.content == content;
-  }
-
-  [[nodiscard]] bool is_block_offered(LayerId layer_id, BlockIndex index) const {
-    return std::ranges::any_of(member_images_, [&](const auto& member) {
-      return has_content(member.second, layer_id, index, BlockContent::kOmittedData);
-    });
-  }
-
-  /// Whether the copy is unverified, and nothing indicates that it has lost a write to the chunk.
-  [[nodiscard]] bool is_merely_unverified() const {
-    return context_.may_lack_acknowledged_write(request_.key) && !plan_.adopts_seal &&
-           !get_store().has_dropped_writes(request_.key);
-  }
-
   /// Whether no member offers the block, and no majority of the replicas could read around it. A
   /// damaged write that was never acknowledged must not replace the others' older content. If this
-  /// replica has dropped a write or lacks a seal, its own older content is no evidence.
+  /// replica may have acknowledged the write and lost it, its own older content is no evidence.
   [[nodiscard]] bool is_block_lost(LayerId layer_id, BlockIndex index) const {
+    const Version version = source_image_.get_layer(layer_id)[index].version;
+    const auto has_content = [&](const ChunkImage& image, BlockContent content) {
+      const BlockTable::Block& block = image.get_layer(layer_id)[index];
+      return block.version == version && block.content == content;
+    };
     const auto is_unusable = [&](ServerId server_id) {
       if (server_id == context_.options.server_id) {
-        return context_.may_lack_acknowledged_write(request_.key) && !is_merely_unverified();
+        return context_.may_lack_acknowledged_write(request_.key);
       }
       const auto image = member_images_.find(server_id);
-      return image == member_images_.end()
-                 ? server_id == request_.source_id
-                 : has_content(image->second, layer_id, index, BlockContent::kUnknown);
+      return image == member_images_.end() ? server_id == request_.source_id
+                                           : has_content(image->second, BlockContent::kUnknown);
     };
     return context_.get_row(partition_id_).replicas.has_majority(is_unusable) &&
-           !is_block_offered(layer_id, index);
+           std::ranges::none_of(member_images_, [&](const auto& member) {
+             return has_content(member.second, BlockContent::kOmittedData);
+           });
   }
 
   /// Stores lost blocks as unknown. Otherwise one of them would keep a new replica from ever being
   /// synchronized, and so stop every later rebuild of the partition.
   void plan_unknown_blocks() {
     for (auto& [layer_id, blocks] : plan_.unknown_blocks) {
-      if (!is_incomplete_ && is_merely_unverified()) {
-        // Every member has answered, so a write that only the source has was never acknowledged,
-        // unless two replicas have lost it. The recovery does not wait for it.
-        const LayerId block_layer_id = layer_id;
-        std::erase_if(blocks, [&](BlockIndex index) {
-          return !is_block_offered(block_layer_id, index) && !is_block_lost(block_layer_id, index);
-        });
-        if (blocks.empty()) {
-          continue;
-        }
-      }
       const bool are_lost =
           std::ranges::all_of(blocks, std::bind_front(&ChunkMerge::is_block_lost, this, layer_id));
       if (are_lost && !is_incomplete_) {
