@@ -1,13 +1,13 @@
 # DATA-101: a damaged stray write and a power cut destroy the old block
 
-**Found by** the simulator's `random`, in one seed on full disks. It is open.
+**Found by** the simulator's `random` and `random_full_disks`, in about 1 of 3,000 seeds.
 
 A write reaches only B and is never acknowledged. B's copy is damaged, A's machine restarts without a clean stop, and the client dies.
-The block then has no good copy on any replica, although A and C had the acknowledged content. Reads fail until it is overwritten.
+The block then had no good copy on any replica, although A and C had the acknowledged content. Reads failed until it was overwritten.
 The run is inside the fault model: one replica lost data, and one machine lost power.
 
-**Cause.** A's copy is unverified, so its older block is no evidence that the write was never acknowledged (`is_block_lost` in `chunk_merge.cc`).
-A stores the block as unknown. A and B are then a majority, and C follows.
+**Cause.** A's copy is unverified, so its older block is no evidence that the write was never acknowledged.
+A stored the block as unknown. A and B were then a majority, and C followed.
 
 **Wrong guess.** The rule by which a full replica omits data plays no part: the trace has no fetch of the block. Full disks only kept the write on one
 replica. Three real servers with free space show the same loss, and keep the old block without the power cut, or with `trust_flushes`.
@@ -18,7 +18,16 @@ memory (`kWithCachedData`); repair does not use that copy.
 | Option | Verdict |
 |---|---|
 | A keeps its older block | The servers cannot tell this state from one in which A and B acknowledged the write and A's disk lost it. That write would silently revert, which the guarantees exclude. Only a holder that survives knows which it was. |
-| A keeps its older block and waits for an operator, as for a lost copy | Safe, and the old content stays recoverable. But the whole chunk would wait instead of one block failing, and it needs a command and a finding. Not built. |
+| A keeps its older block and waits for an operator, as for a lost copy | Chosen. It works for every older content, also an absent block or one in a lower layer. The chunk waits instead of one block failing. |
+| A stores the block as unknown, and keeps the old one in its quarantine | Only one block would fail. But the quarantine needs space, does not move with the partition, and cannot hold an absent block. |
 | The generator avoids the combination | No: it is inside the fault model. 400 seeds of `random_full_disks` did not repeat it. |
 
-**Tests.** `test_damaged_stray_write.py` has the cases that work, and `tests/known_bugs/test_damage_bugs.py` the loss.
+**Fix.** A merge stores a block as unknown only if a majority really has it so. If the majority would need A's possibly lost copy, the write is
+*undecided*, and A's recovery of the chunk does not end. After 3 s A reports the range. `damage accept-loss` lets its merges go without those
+versions, so A votes and the next seal outranks the write. The decision is in memory, and is asked for again if A restarts before it has recovered.
+
+**Limits.** If the write was acknowledged and the volume has been detached cleanly, no seal follows the operator's decision. B then keeps its unknown block,
+status shows `no_good_copy`, and reads that ask B fail until the block is overwritten.
+
+**Tests.** `test_damaged_stray_write.py`, `spec/undecided_write.pml`, the scenarios `damage_stray_write_beside_power_cut` and `damage_last_copy_of_*`,
+and the mutations `r10_adopt_undecided_write` and `r10_skip_undecided_write`.

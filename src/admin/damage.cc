@@ -12,6 +12,7 @@
 #include "admin/volumes.h"
 #include "base/content_hash.h"
 #include "config/text_file.h"
+#include "protocol/messages/block_finding_kinds.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/scrub_methods.h"
 
@@ -41,12 +42,11 @@ Result<void> visit_servers(Session& session,
   });
 }
 
-Result<std::vector<proto::BlockFinding>> list_lost_index_ranges(Session& session,
-                                                                VolumeId volume_id) {
+Result<std::vector<proto::BlockFinding>> list_waiting_ranges(Session& session, VolumeId volume_id) {
   return list_findings(session).map([&](const FindingList& findings) {
     std::vector<proto::BlockFinding> ranges;
     std::ranges::copy_if(findings, std::back_inserter(ranges), [&](const auto& finding) {
-      return finding.kind() == proto::BlockFinding::INDEX_LOST && finding.volume_id() == volume_id;
+      return awaits_accepted_loss(finding.kind()) && finding.volume_id() == volume_id;
     });
     return ranges;
   });
@@ -204,28 +204,31 @@ Result<void> clear_quarantine(Session& session, const std::filesystem::path& exp
       });
 }
 
-Result<void> accept_lost_index(Session& session, const std::string& volume_name) {
+Result<void> accept_volume_loss(Session& session, const std::string& volume_name) {
   const auto ranges = session.fetch_volume(volume_name).and_then([&](const auto& volume) {
-    return list_lost_index_ranges(session, volume.volume_id());
+    return list_waiting_ranges(session, volume.volume_id());
   });
   if (!ranges) {
     return forward_error(ranges);
   }
   if (ranges->empty()) {
-    return make_error(ErrorCode::kNotFound,
-                      "no range of volume {} has lost its index; see `kobalt damage list`",
-                      volume_name);
+    return make_error(
+        ErrorCode::kNotFound,
+        "no range of volume {} is index_lost or undecided_write; see `kobalt damage list`",
+        volume_name);
   }
-  for (const proto::BlockFinding& range : *ranges) {
-    if (Result<void> sent = send_acceptance(session, range); !sent) {
-      return sent;
-    }
-  }
+  // A second server may report the same range a little later than the first.
   return poll_condition(session.get_front_end(), "the restoration", kServerTimeout, [&](Duration) {
-    return list_lost_index_ranges(session, ranges->front().volume_id())
-        .map([](const auto& remaining) {
-          return remaining.empty() ? PendingWork()
-                                   : fmt::format("{} ranges remain", remaining.size());
+    return list_waiting_ranges(session, ranges->front().volume_id())
+        .and_then([&](const auto& remaining) {
+          Result<void> sent;
+          for (const proto::BlockFinding& range : remaining) {
+            sent = sent ? send_acceptance(session, range) : sent;
+          }
+          return sent.map([&] {
+            return remaining.empty() ? PendingWork()
+                                     : fmt::format("{} ranges remain", remaining.size());
+          });
         });
   });
 }

@@ -22,8 +22,9 @@ Result<std::vector<std::string>> export_quarantine(Session& session,
 /// those that are unreadable. Fails afterwards if any other may remain.
 Result<void> clear_quarantine(Session& session, const std::filesystem::path& export_directory);
 
-/// Lets the servers restore the volume's INDEX_LOST ranges from the entries that survive, and waits
-/// until they have. Fails with kNotFound if it has no such range.
-Result<void> accept_lost_index(Session& session, const std::string& volume_name);
+/// Lets the servers restore the volume's INDEX_LOST ranges from the entries that survive and give
+/// up its undecided writes, and waits until they have. Fails with kNotFound if it has no such
+/// range.
+Result<void> accept_volume_loss(Session& session, const std::string& volume_name);
 
 }  // namespace kobalt

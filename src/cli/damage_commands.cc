@@ -44,12 +44,13 @@ Result<void> run_clear(Session& session, const GlobalOptions& global,
 Result<void> run_accept_loss(Session& session, const GlobalOptions& global,
                              const DamageOptions& options) {
   if (!options.is_confirmed) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the index_lost ranges of volume {} may return to older content; add "
-                      "--confirm-data-loss to continue",
-                      options.volume_name);
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the index_lost and undecided_write ranges of volume {} may return to older content; add "
+        "--confirm-data-loss to continue",
+        options.volume_name);
   }
-  return accept_lost_index(session, options.volume_name).map([&] {
+  return accept_volume_loss(session, options.volume_name).map([&] {
     print_outcome(global.is_json, {{"name", options.volume_name}},
                   fmt::format("Volume {} is readable again.", options.volume_name));
   });
@@ -123,7 +124,7 @@ void add_damage_commands(const CommandGroup& root) {
       ->check(CLI::ExistingDirectory);
   add_abandoned_copy_commands(group);
   CLI::App& parser = group.add_command(
-      {"accept-loss", "Restore a volume's lost index entries from the copies that survive",
+      {"accept-loss", "Let a volume's waiting ranges continue with the content that survives",
        "kobalt damage accept-loss vm-1 --confirm-data-loss"},
       make_session_action(run_accept_loss, options));
   parser.add_option("NAME", options->volume_name, "The volume's name")->required();

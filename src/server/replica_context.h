@@ -9,6 +9,7 @@
 #include "server/repair/background_scheduler.h"
 #include "server/repair/mismatch_tally.h"
 #include "server/repair/peer_pool.h"
+#include "server/repair/undecided_writes.h"
 
 namespace kobalt {
 
@@ -23,6 +24,7 @@ struct ReplicaContext {
   PeerPool& peers;
   BackgroundScheduler& background;
   MismatchTally& mismatches;
+  UndecidedWrites& undecided_writes;
   proto::ServerCounters& counters;
   IoRecorder& recorder;
   /// Guards the callbacks passed to the stores, which outlive the components.

@@ -29,6 +29,7 @@ ReplicaHost::ReplicaHost(const Environment& environment, const RegisteredIncarna
                peers_,
                background_,
                mismatches_,
+               undecided_writes_,
                environment.counters,
                environment.recorder,
                lifetime_,

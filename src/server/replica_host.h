@@ -59,6 +59,7 @@ class ReplicaHost {
   PeerPool peers_;
   BackgroundScheduler background_;
   MismatchTally mismatches_;
+  UndecidedWrites undecided_writes_;
   Lifetime lifetime_;
   ReplicaContext context_;
   RpcServer rpc_server_;

@@ -2,11 +2,11 @@
 
 import time
 
-import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, wait_until
-from test_awaited_members import SETTINGS, delete_position_files
+from test_awaited_members import SETTINGS, check_read_waits_until, delete_position_files
 from test_damaged_rebuilds import corrupt_block
+from test_scrub import list_findings
 from verified_load import (
     NEW_BLOCK,
     OLD_BLOCK,
@@ -18,8 +18,8 @@ from verified_load import (
 )
 
 
-def read_after_damaged_stray_write(start_cluster, has_power_cut, trusts_flushes=False):
-    """Returns the NBD handle and the block, which is None if its read fails with EIO."""
+def damage_stray_write(start_cluster, has_power_cut, trusts_flushes=False):
+    """Returns the cluster and the volume's URI."""
     cluster = start_cluster(servers=3, **SETTINGS)
     if trusts_flushes:
         cluster.config_path.write_text("trust_flushes = true\n" + cluster.config_path.read_text())
@@ -39,24 +39,40 @@ def read_after_damaged_stray_write(start_cluster, has_power_cut, trusts_flushes=
     if has_power_cut:
         delete_position_files(cluster)
     cluster.try_start_processes("server-1", "server-2", "server-3", "gateway-1")
-    handle = wait_for_export(uri)
-    try:
-        return handle, read_range(handle, 0, BLOCK_BYTES)
-    except nbd.Error as error:
-        if error.errno != "EIO":
-            raise
-        return handle, None
+    return cluster, uri
+
+
+def wait_for_undecided_write(cluster):
+    expected = [("undecided_write", "disk", 0)]
+    wait_until(lambda: list_findings(cluster) == expected, "the write is listed as undecided")
 
 
 @pytest.mark.parametrize("has_power_cut", [False, True])
 def test_old_block_survives_if_the_other_replicas_have_lost_nothing(start_cluster, has_power_cut):
-    _, block = read_after_damaged_stray_write(
-        start_cluster, has_power_cut, trusts_flushes=has_power_cut
-    )
-    assert block == OLD_BLOCK
+    _, uri = damage_stray_write(start_cluster, has_power_cut, trusts_flushes=has_power_cut)
+    assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == OLD_BLOCK
+
+
+def test_old_block_survives_a_damaged_stray_write_and_a_power_cut(start_cluster):
+    cluster, uri = damage_stray_write(start_cluster, has_power_cut=True)
+
+    def run_named_command():
+        wait_for_undecided_write(cluster)
+        findings = cluster.get_status()["findings"]
+        (text,) = (each["text"] for each in findings if each["kind"] == "damaged_blocks")
+        assert "volume disk: 4096 bytes at offset 0" in text
+        cluster.run_kobalt(*text.split("`")[1].split()[1:])
+
+    check_read_waits_until(uri, run_named_command, OLD_BLOCK)
+    cluster.wait_until_healthy()
+    cluster.check_replicas_identical()
 
 
 def test_block_is_usable_once_it_is_overwritten(start_cluster):
-    handle, _ = read_after_damaged_stray_write(start_cluster, has_power_cut=True)
+    cluster, uri = damage_stray_write(start_cluster, has_power_cut=True)
+    handle = wait_for_export(uri)
+    wait_for_undecided_write(cluster)
     write_range(handle, 0, NEW_BLOCK)
     assert read_range(handle, 0, BLOCK_BYTES) == NEW_BLOCK
+    cluster.wait_until_healthy()
+    assert list_findings(cluster) == []

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/messages/block_finding_kinds.h"
 #include "protocol/messages/disk_methods.h"
+#include "protocol/messages/scrub_methods.h"
 
 namespace kobalt {
 
@@ -47,6 +49,7 @@ void DeadServerOperator::poll_status() {
         if (status) {
           give_up_failed_disks(*status);
           accept_lost_copies(*status);
+          give_up_undecided_writes(*status);
         }
       }));
 }
@@ -108,6 +111,34 @@ void DeadServerOperator::accept_lost_copies(const proto::ClusterStatus& status) 
           request.set_outage_token(plan->outage_token());
           simulation_.cluster.get_operator().send_request(kAcceptLoss, request,
                                                           [](const auto& /*reply*/) {});
+        }
+      }));
+}
+
+void DeadServerOperator::give_up_undecided_writes(const proto::ClusterStatus& status) {
+  if (!has_finding(status, "damaged_blocks")) {
+    return;
+  }
+  acceptance_channels_.clear();
+  const auto send_acceptance = [this](const proto::BlockFinding& finding, ServerId server_id) {
+    spdlog::info("the operator gives up the undecided write of volume_id={} offset_bytes={}",
+                 finding.volume_id(), finding.offset_bytes());
+    proto::AcceptLostSlotsRequest request;
+    request.set_volume_id(finding.volume_id());
+    request.set_chunk_index(finding.offset_bytes() / kChunkBytes);
+    acceptance_channels_
+        .emplace_back(simulation_.cluster.get_operator().open_channel(
+            simulation_.cluster.get_server(server_id).get_address()))
+        ->call_method(kAcceptLostSlots, request, std::chrono::seconds(4),
+                      [](const auto& /*reply*/) {});
+  };
+  simulation_.cluster.get_operator().send_request(
+      kGetScrubStatus, {}, lifetime_.guard([=](const Result<proto::ScrubStatus>& reply) {
+        const proto::ScrubStatus scrub = reply.value_or(proto::ScrubStatus());
+        for (const proto::BlockFinding& finding : scrub.findings()) {
+          if (finding.kind() == kUndecidedWriteKind) {
+            std::ranges::for_each(finding.server_ids(), std::bind_front(send_acceptance, finding));
+          }
         }
       }));
 }

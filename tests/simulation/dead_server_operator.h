@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/lifetime.h"
 #include "protocol/messages/disk_methods.h"
@@ -19,7 +20,8 @@ bool is_awaited(const proto::ClusterStatus& status, const std::string& subject);
 /// Sends what `kobalt server remove --confirm-data-loss` does, and does not wait.
 void give_up_server(Simulation& simulation, const ServerNode& server);
 
-/// While it exists, gives up each destroyed server, failed disk and lost copy that is awaited.
+/// While it exists, gives up each destroyed server, failed disk and lost copy that is awaited,
+/// and each undecided write.
 class DeadServerOperator {
  public:
   explicit DeadServerOperator(Simulation& simulation) : simulation_(simulation) { poll_status(); }
@@ -33,11 +35,13 @@ class DeadServerOperator {
   /// Adds each such disk again once it is removed, as the replacement of a failed one.
   void add_removed_disks(const proto::ListDisksReply& listing);
   void accept_lost_copies(const proto::ClusterStatus& status);
+  void give_up_undecided_writes(const proto::ClusterStatus& status);
 
   Simulation& simulation_;
   Scheduler::EventId event_id_ = 0;
   /// By server id and path.
   std::map<std::pair<ServerId, std::string>, std::unique_ptr<RpcChannel>> removed_disks_;
+  std::vector<std::unique_ptr<RpcChannel>> acceptance_channels_;
   bool was_copy_lost_ = false;
   Lifetime lifetime_;
 };

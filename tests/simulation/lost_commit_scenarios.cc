@@ -1,9 +1,12 @@
 // Scenarios in which a disk loses the data of its last commit, or whole commits.
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <set>
 
 #include "simulation/dead_server_operator.h"
+#include "simulation/disk_damage.h"
 #include "simulation/disk_inspector.h"
 #include "simulation/disk_steps.h"
 #include "simulation/scenario.h"
@@ -370,6 +373,65 @@ void await_refilling_holder(Scheduler& scheduler) {
   require_wait_for_operator(simulation, "lost_copy");
 }
 
+void damage_guest_data(Simulation& simulation, ServerNode& server) {
+  simulation.workload.get_statistics().is_corruption_possible = true;
+  require_condition(flip_bits(server.get_disks().front(), simulation.environment.parameters,
+                              simulation.random, FlipTarget::kGuestData, 1) > 0,
+                    "guest data is damaged");
+}
+
+void require_undecided_write(Simulation& simulation) {
+  move_attachment(simulation);
+  enqueue_block_operation(simulation, OperationKind::kRead);
+  require_stall(simulation, 20s);
+  const proto::ClusterStatus status = simulation.cluster.get_operator().execute_request(kGetStatus);
+  require_condition(std::ranges::any_of(status.problems(),
+                                        [](const std::string& problem) {
+                                          return absl::StrContains(problem, "damage accept-loss");
+                                        }),
+                    "the status names the command that keeps the older content");
+}
+
+/// A write reaches one replica, is never acknowledged, and is damaged there. One or both of the
+/// others lose power. The old block must survive until the operator chooses it.
+void damage_stray_write_beside_power_cut(Scheduler& scheduler) {
+  Simulation simulation(scheduler,
+                        generate_waiting_parameters(scheduler, CommitLoss::kWholeCommits));
+  const auto [holder, restarted, third] = write_to_every_replica(simulation);
+  restarted->lose_power();
+  simulation.random.generate_bool(0.5) ? third->lose_power() : third->crash_process();
+  enqueue_block_operation(simulation, OperationKind::kWrite);
+  scheduler.run_for(500ms);
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
+  holder->crash_process();
+  damage_guest_data(simulation, *holder);
+  simulation.remove_faults();
+  require_undecided_write(simulation);
+  simulation.require_convergence();
+}
+
+/// The servers are in the same state, but the write was acknowledged. The old block must not be
+/// read, and an overwrite ends the wait without an operator.
+template <CommitLoss kLoss>
+void damage_last_copy_of_lost_write(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_waiting_parameters(scheduler, kLoss));
+  const auto [restarted, holder, stale] = lose_acknowledged_write(simulation, kLoss);
+  restarted->lose_power();
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
+  // The holder confirms its commit meanwhile.
+  scheduler.run_for(500ms);
+  restart_without(simulation, *holder, *restarted);
+  damage_guest_data(simulation, *holder);
+  holder->start_process();
+  require_undecided_write(simulation);
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::crash_process);
+  simulation.workload.remove_faults();
+  move_attachment(simulation);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  simulation.cluster.wait_until_healthy();
+  simulation.require_convergence();
+}
+
 /// A holder that outlives a power cut of all servers needs no operator, although one stays dead.
 void verify_volume_through_its_holder(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
@@ -420,6 +482,10 @@ std::vector<Scenario> list_lost_commit_scenarios() {
       {"await_wiped_holder_of_dropped_write", await_wiped_holder<CommitLoss::kData>},
       {"await_wiped_holder_of_lost_commit", await_wiped_holder<CommitLoss::kWholeCommits>},
       {"await_refilling_holder", await_refilling_holder},
+      {"damage_stray_write_beside_power_cut", damage_stray_write_beside_power_cut},
+      {"damage_last_copy_of_dropped_write", damage_last_copy_of_lost_write<CommitLoss::kData>},
+      {"damage_last_copy_of_lost_commit",
+       damage_last_copy_of_lost_write<CommitLoss::kWholeCommits>},
       {"verify_volume_through_its_holder", verify_volume_through_its_holder},
       {"give_up_server_after_power_cut", give_up_server_after_power_cut},
       {"lose_last_commit_of_replicated_write", lose_last_commit_of_replicated_write},

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "monitor/status/findings.h"
+#include "protocol/messages/block_finding_kinds.h"
 
 namespace kobalt {
 namespace {
@@ -34,12 +35,24 @@ std::vector<proto::BlockFinding> collect_findings(const ClusterState& state,
   std::vector<proto::BlockFinding> findings;
   findings.reserve(findings_by_key.size());
   for (auto& [key, finding] : findings_by_key) {
-    findings.push_back(std::move(finding));
+    // The server with the damaged copy of an undecided write reports the range too.
+    Key undecided_key = key;
+    std::get<4>(undecided_key) = kUndecidedWriteKind;
+    if (finding.kind() != proto::BlockFinding::NO_GOOD_COPY ||
+        !findings_by_key.contains(undecided_key)) {
+      findings.push_back(std::move(finding));
+    }
   }
   return findings;
 }
 
 std::string describe_consequence(const proto::BlockFinding& finding) {
+  if (finding.kind() == kUndecidedWriteKind) {
+    return fmt::format(
+        "have a newer write that is damaged and may have been acknowledged, and their chunk is "
+        "stalled; `kobalt damage accept-loss {} --confirm-data-loss` keeps the older content",
+        finding.volume_name());
+  }
   switch (finding.kind()) {
     case proto::BlockFinding::NO_MAJORITY:
       return "differ between the replicas, and no two agree; overwrite them";

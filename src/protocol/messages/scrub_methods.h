@@ -16,8 +16,9 @@ inline constexpr Method<proto::ReadQuarantineRequest, proto::ReadQuarantineReply
 /// Deletes the blocks of at most one page.
 inline constexpr Method<proto::ClearQuarantineRequest, proto::Empty> kClearQuarantine{38};
 
-/// Lets the server restore the chunk's present lost slots from whatever the other members have.
-/// Acknowledged writes may be lost. Has no effect unless the server reports them as INDEX_LOST.
+/// Lets the server restore the chunk's present lost slots from whatever the other members have,
+/// and give up its undecided writes. Acknowledged writes may be lost. Has no effect on a range that
+/// the server does not report.
 inline constexpr Method<proto::AcceptLostSlotsRequest, proto::Empty> kAcceptLostSlots{39};
 
 inline constexpr std::uint16_t kAbandonedBlocksPerRequest = 256;

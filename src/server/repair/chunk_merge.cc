@@ -169,6 +169,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
 
   void check_unknown_blocks() {
     if (plan_.unknown_blocks.empty()) {
+      record_undecided_writes({});
       start_steps();
     } else {
       unasked_ids_ = list_other_members(context_, request_.key);
@@ -207,41 +208,83 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     }
   }
 
-  /// Whether no member offers the block, and no majority of the replicas could read around it. A
-  /// damaged write that was never acknowledged must not replace the others' older content. If this
-  /// replica may have acknowledged the write and lost it, its own older content is no evidence.
-  [[nodiscard]] bool is_block_lost(LayerId layer_id, BlockIndex index) const {
-    const Version version = source_image_.get_layer(layer_id)[index].version;
+  /// What the other members' copies show about a needed block that is unknown at the source.
+  enum class Verdict : std::uint8_t {
+    /// A member offers the block, or a majority of the replicas can read around it. A damaged write
+    /// that was never acknowledged must not replace the others' older content.
+    kAvoidable,
+    /// A majority of the replicas has it as unknown.
+    kLost,
+    /// It was acknowledged if this replica stored it too, and then lost it.
+    kUndecided,
+  };
+
+  [[nodiscard]] Verdict classify_unknown_block(const DamagedWrite& write) const {
     const auto has_content = [&](const ChunkImage& image, BlockContent content) {
-      const BlockTable::Block& block = image.get_layer(layer_id)[index];
-      return block.version == version && block.content == content;
+      const BlockTable::Block& block = image.get_layer(write.layer_id)[write.block_index];
+      return block.version == write.version && block.content == content;
     };
-    const auto is_unusable = [&](ServerId server_id) {
-      if (server_id == context_.options.server_id) {
-        return context_.may_lack_acknowledged_write(request_.key);
-      }
+    const auto has_unknown_copy = [&](ServerId server_id) {
       const auto image = member_images_.find(server_id);
       return image == member_images_.end() ? server_id == request_.source_id
                                            : has_content(image->second, BlockContent::kUnknown);
     };
-    return context_.get_row(partition_id_).replicas.has_majority(is_unusable) &&
-           std::ranges::none_of(member_images_, [&](const auto& member) {
-             return has_content(member.second, BlockContent::kOmittedData);
-           });
+    const auto may_have_stored = [&](ServerId server_id) {
+      return server_id == context_.options.server_id || has_unknown_copy(server_id);
+    };
+    if (std::ranges::any_of(member_images_, [&](const auto& member) {
+          return has_content(member.second, BlockContent::kOmittedData);
+        })) {
+      return Verdict::kAvoidable;
+    }
+    const auto& replicas = context_.get_row(partition_id_).replicas;
+    if (replicas.has_majority(has_unknown_copy)) {
+      return Verdict::kLost;
+    }
+    if (!context_.may_lack_acknowledged_write(request_.key) ||
+        !replicas.has_majority(may_have_stored)) {
+      return Verdict::kAvoidable;
+    }
+    return is_mutated("r10_adopt_undecided_write") ? Verdict::kLost : Verdict::kUndecided;
   }
 
   /// Stores lost blocks as unknown. Otherwise one of them would keep a new replica from ever being
-  /// synchronized, and so stop every later rebuild of the partition.
+  /// synchronized, and so stop every later rebuild of the partition. The merge goes without a write
+  /// that an operator has given up, which the next seal outranks.
   void plan_unknown_blocks() {
-    for (auto& [layer_id, blocks] : plan_.unknown_blocks) {
-      const bool are_lost =
-          std::ranges::all_of(blocks, std::bind_front(&ChunkMerge::is_block_lost, this, layer_id));
-      if (are_lost && !is_incomplete_) {
-        plan_.steps.push_back({MergeStep::Kind::kStoreUnknown, layer_id, std::move(blocks)});
-      } else {
-        is_incomplete_ = true;
+    if (is_incomplete_) {
+      return;
+    }
+    std::vector<DamagedWrite> undecided_writes;
+    for (const auto& [layer_id, blocks] : plan_.unknown_blocks) {
+      MergeStep step{MergeStep::Kind::kStoreUnknown, layer_id};
+      for (const BlockIndex index : blocks) {
+        const DamagedWrite write{index, layer_id, source_image_.get_layer(layer_id)[index].version};
+        const Verdict verdict = classify_unknown_block(write);
+        if (verdict == Verdict::kLost) {
+          step.blocks.push_back(index);
+        } else if (context_.undecided_writes.is_given_up(request_.key, request_.source_id, write) ||
+                   (verdict == Verdict::kUndecided && is_mutated("r10_skip_undecided_write"))) {
+          undecided_writes.push_back(write);
+          // The source's seal would come with its unknown block.
+          plan_.adopts_seal = false;
+        } else {
+          is_incomplete_ = true;
+          if (verdict == Verdict::kUndecided) {
+            undecided_writes.push_back(write);
+          }
+        }
+      }
+      if (!step.blocks.empty()) {
+        plan_.steps.push_back(std::move(step));
       }
     }
+    record_undecided_writes(undecided_writes);
+  }
+
+  void record_undecided_writes(const std::vector<DamagedWrite>& writes) {
+    context_.undecided_writes.record_writes(request_.key, request_.source_id, writes,
+                                            context_.loop.get_time());
   }
 
   void start_steps() {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/messages/block_finding_kinds.h"
 #include "server/repair/chunk_source.h"
 
 namespace kobalt {
@@ -52,7 +53,12 @@ void DamageRepairer::repair_chunk(const ChunkKey& key, Task done) {
   }
 }
 
-void DamageRepairer::accept_lost_slots(const ChunkKey& key) {
+void DamageRepairer::accept_loss(const ChunkKey& key) {
+  if (context_.undecided_writes.accept_loss(key, context_.loop.get_time())) {
+    spdlog::warn("an operator gave up the damaged writes of volume_id={} chunk_index={}",
+                 key.volume_id, key.chunk_index);
+    repair_chunk(key, [] {});
+  }
   const auto entry = chunks_.find(key);
   if (entry != chunks_.end() && entry->second.loss && !entry->second.unrepairable_ranges.empty()) {
     spdlog::warn("an operator accepted the lost slots of volume_id={} chunk_index={}",
@@ -70,6 +76,12 @@ std::uint64_t DamageRepairer::count_unknown_blocks(const ChunkKey& key) const {
 
 BlockFindings DamageRepairer::list_findings() const {
   BlockFindings findings;
+  for (const ChunkKey& key : context_.undecided_writes.list_chunks()) {
+    for (const BlockRange range :
+         context_.undecided_writes.list_ranges(key, context_.loop.get_time())) {
+      add_finding(findings, kUndecidedWriteKind, key, range);
+    }
+  }
   for (const auto& [key, chunk] : chunks_) {
     for (const BlockRange range : chunk.unrepairable_ranges) {
       add_finding(findings,
@@ -116,6 +128,14 @@ void DamageRepairer::update_partition(PartitionId partition_id) {
 
 void DamageRepairer::poll_stores() {
   poll_timer_.start(kPollInterval, [this] { poll_stores(); });
+  // The attempts also find that a write has been decided, which no digest needs to show.
+  for (const ChunkKey& key : context_.undecided_writes.list_chunks()) {
+    const bool is_served = context_.partitions.has_copy(context_.locate_chunk(key)) &&
+                           !context_.view.is_deleted(key.volume_id);
+    context_.undecided_writes.retain_sources(
+        key, is_served ? list_other_members(context_, key) : MemberList());
+    report_damage(key);
+  }
   for (const Disk* disk : context_.assignment.get_disks()) {
     DiskStore& store = disk->get_store();
     std::vector<ListedChunk> chunks = store.list_damaged_chunks();
@@ -269,7 +289,8 @@ void DamageRepairer::check_unknown_blocks(const ChunkKey& key, bool has_every_me
     if (layers && has_every_member_answered) {
       chunk.unrepairable_ranges = ranges;
     }
-    finish_attempt(key, layers && ranges.empty() && !store->has_dropped_writes(key));
+    finish_attempt(key, layers && ranges.empty() && !store->has_dropped_writes(key) &&
+                            !context_.undecided_writes.contains(key));
   };
   if (DiskStore* store = find_store(key)) {
     store->read_layers(key, context_.lifetime.guard(handle_layers));

@@ -15,9 +15,9 @@
 
 namespace kobalt {
 
-/// Repairs the chunks that have an unknown block (rule R1), a lost slot or a dropped write (rule
-/// R10). Digests show none of them, so no comparison would find them. A chunk is tried with growing
-/// delays until it is intact, and its partition counts as incomplete meanwhile.
+/// Repairs the chunks that have an unknown block (rule R1), a lost slot, or a dropped or undecided
+/// write (rule R10). Digests show none of them, so no comparison would find them. A chunk is tried
+/// with growing delays until it is intact, and its partition counts as incomplete meanwhile.
 class DamageRepairer {
  public:
   explicit DamageRepairer(const ReplicaContext& context);
@@ -29,7 +29,7 @@ class DamageRepairer {
   /// Runs `done` after an attempt that starts now or later.
   void repair_chunk(const ChunkKey& key, Task done);
   /// See kAcceptLostSlots.
-  void accept_lost_slots(const ChunkKey& key);
+  void accept_loss(const ChunkKey& key);
 
   /// Returns how many blocks the chunk's last attempt left unknown.
   [[nodiscard]] std::uint64_t count_unknown_blocks(const ChunkKey& key) const;

@@ -58,7 +58,7 @@ void ReplicaServices::register_scrub_methods(RpcServer& rpc_server) {
         });
   });
   rpc_server.register_method(kAcceptLostSlots, [this](const auto& request, Responder responder) {
-    damage_repairer_.accept_lost_slots({request.volume_id(), request.chunk_index()});
+    damage_repairer_.accept_loss({request.volume_id(), request.chunk_index()});
     responder.send_reply(proto::Empty());
   });
 }
