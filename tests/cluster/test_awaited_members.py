@@ -4,7 +4,6 @@ import shutil
 import time
 from pathlib import Path
 
-import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
 from disk_steps import list_disks
@@ -92,17 +91,18 @@ def test_dropped_write_outlasts_the_replacement_of_its_holder(start_cluster):
     cluster.wait_until_healthy()
 
 
-def test_dropped_write_that_its_holder_cannot_read_fails_instead_of_reverting(start_cluster):
+def test_dropped_write_that_its_holder_cannot_read_waits_instead_of_reverting(start_cluster):
     cluster = start_cluster(servers=3, **SETTINGS)
     uri, holder = drop_acknowledged_write(cluster)
     (path,) = cluster.get_disk_paths(holder)
     path.write_bytes(path.read_bytes().replace(NEW_BLOCK, bytes(BLOCK_BYTES)))
     cluster.try_start_processes(holder)
-    handle = wait_for_export(uri)
-    with pytest.raises(nbd.Error, match="Input/output error"):
-        read_range(handle, 0, BLOCK_BYTES)
-    write_range(handle, 0, NEW_BLOCK)
-    assert read_range(handle, 0, BLOCK_BYTES) == NEW_BLOCK
+
+    def overwrite_block():
+        cluster.wait_for_problem("kobalt damage accept-loss disk")
+        write_range(connect_nbd(uri), 0, NEW_BLOCK)
+
+    check_read_waits_until(uri, overwrite_block)
     cluster.wait_until_healthy()
 
 
