@@ -22,6 +22,10 @@ memory (`kWithCachedData`); repair does not use that copy.
 | A stores the block as unknown, and keeps the old one in its quarantine | Only one block would fail. But the quarantine needs space, does not move with the partition, and cannot hold an absent block. |
 | The generator avoids the combination | No: it is inside the fault model. 400 seeds of `random_full_disks` did not repeat it. |
 
+**A wrong fix.** One commit let A keep its older block once every member had answered, since the other state seemed to need two replicas that
+lose data. It passed every simulator run. A tester, a model, then showed on real servers that B's block is also unknown while it is merely unreadable
+for seconds, which the fault model tolerates. An acknowledged write reverted for good. `test_unreadable_holder.py` has that case.
+
 **Fix.** A merge stores a block as unknown only if a majority really has it so. If the majority would need A's possibly lost copy, the write is
 *undecided*, and A's recovery of the chunk does not end. After 3 s A reports the range. `damage accept-loss` lets its merges go without those
 versions, so A votes and the next seal outranks the write. The decision is in memory, and is asked for again if A restarts before it has recovered.
