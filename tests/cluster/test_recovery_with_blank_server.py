@@ -177,3 +177,26 @@ def test_previous_monitor_leads_after_a_recovery(start_previous_cluster, previou
     cluster.create_volume("later", MIB)
     restart_as(previous, cluster, "monitor-1")
     assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["disk", "later"]
+
+
+def test_founder_does_not_finalize_the_upgrade(start_previous_cluster, previous):  # noqa: F811
+    cluster = start_previous_cluster(servers=4, disks=1)
+    create_detached_volume(cluster)
+    cluster.program = [CURRENT]
+    found_second_cluster(cluster, "server-4")
+    try_start_as(previous, cluster, "server-1", "server-2", "server-3")
+    wait_until(
+        lambda: "lost its disks" in cluster.run_refused("cluster", "recover", "--timeout=3s"),
+        "every server has reported",
+    )
+    cluster.run_kobalt("cluster", "recover", "--timeout=1s", "--confirm-data-loss")
+    wait_until(lambda: not cluster.list_processes()["server-4"]["pid"], "server-4 has exited")
+    try_start_as(CURRENT, cluster, "server-4")
+    wait_until(lambda: "wipe them" in read_log(cluster, "server-4"), "server-4 is refused")
+    assert not get_upgrade_status(cluster)["is_finalized"]
+    assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
+
+    cluster.kill_processes("server-4")
+    delete_disks(cluster, "server-4")
+    try_start_as(CURRENT, cluster, "server-4")
+    cluster.wait_until_healthy()
