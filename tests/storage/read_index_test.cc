@@ -65,6 +65,36 @@ class ReadIndexTest : public DiskStoreTest {
     return static_cast<double>(disk.get_counters().read_count - initial_read_count) / kReadCount;
   }
 
+  /// Reads block 5 of chunk 0 in layer 0. The device takes 1 s for that, and returns damaged data
+  /// if `is_damaged`. `change_store` runs meanwhile.
+  Result<ChunkFragment> read_during_change(bool is_damaged,
+                                           absl::FunctionRef<void()> change_store) {
+    reopen_disk();
+    damage_blocks([&](std::uint64_t, ByteSpan block) {
+      return is_damaged && identify_block(block) == BlockIdentity{{1, 0}, 5, {1, 1}};
+    });
+    return wait_for_result<ChunkFragment>([&](auto callback) {
+      const DiskConditions conditions = disk.get_conditions();
+      disk.get_conditions().minimum_latency = disk.get_conditions().maximum_latency = 1s;
+      get_store().read_fragment({1, 0}, LayerSet(0), {5, 1}, ReadMode::kWithOptionalVersions, {},
+                                callback);
+      scheduler.run_for(1ms);
+      disk.get_conditions() = conditions;
+      change_store();
+    });
+  }
+
+  /// An intact block is returned as it was before the change, and a damaged one fails the read.
+  void check_read_during_change(bool is_damaged, absl::FunctionRef<void()> change_store) {
+    const Result<ChunkFragment> fragment = read_during_change(is_damaged, change_store);
+    ASSERT_EQ(fragment.has_value(), !is_damaged);
+    if (is_damaged) {
+      EXPECT_EQ(fragment.error().code, ErrorCode::kConflict);
+    } else {
+      EXPECT_EQ(identify_block(fragment->data.get_span()), (BlockIdentity{{1, 0}, 5, {1, 1}}));
+    }
+  }
+
   void reopen_disk() {
     ASSERT_TRUE(open_disk());
     scheduler.run_until_idle();
@@ -131,6 +161,26 @@ TEST_F(ReadIndexTest, DamagedBlockIsUnknownAndKeepsItsVersion) {
     EXPECT_EQ(fragment.extents.at(1), (BlockExtent{{5, 1}, BlockContent::kUnknown, {1, 1}}));
   }
   EXPECT_EQ(get_store().get_error_counts(), (DiskErrorCounts{.mismatched_block_count = 1}));
+}
+
+/// The parameter tells whether the block is damaged, which makes the store repeat the read.
+class SlowReadTest : public ReadIndexTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(ReadIndex, SlowReadTest, testing::Bool());
+
+TEST_P(SlowReadTest, DeletedPartitionDoesNotReadAsZeros) {
+  fill_volume();
+  check_read_during_change(GetParam(), [&] {
+    EXPECT_TRUE(
+        call_store<void>(&DiskStore::delete_partitions, std::vector{get_partition_id({1, 0})}));
+  });
+}
+
+TEST_P(SlowReadTest, DeletedSnapshotDoesNotReturnLaterWrite) {
+  fill_volume();
+  ++current_layer_id;
+  write_range(5, 1);
+  check_read_during_change(GetParam(),
+                           [&] { EXPECT_TRUE(fold_volume(1, {.rules = {{{1, 1}, 0}}})); });
 }
 
 TEST_F(ReadIndexTest, NeverComputesChecksumForDataThatTheClientDidNotWrite) {

@@ -7,6 +7,7 @@
 #include "base/fragment_blocks.h"
 #include "base/mutation.h"
 #include "base/omitted_versions.h"
+#include "base/random.h"
 #include "storage/device/prefetch.h"
 #include "storage/index/merge_rules.h"
 
@@ -43,6 +44,25 @@ ChunkFragment remove_bad_blocks(const ChunkFragment& fragment,
     report_block(result, block_index, content, block.extent->version);
   });
   return result;
+}
+
+tl::unexpected<Error> make_change_error(const ChunkKey& key) {
+  return make_error(ErrorCode::kConflict,
+                    "volume_id={} chunk_index={} changed before a failed read was repeated",
+                    key.volume_id, key.chunk_index);
+}
+
+/// Identifies the content of `entries`, whether they come from index pages or from compact pages.
+std::uint64_t compute_fingerprint(std::span<const IndexEntry> entries) {
+  std::uint64_t fingerprint = 0;
+  for (const IndexEntry& entry : entries) {
+    fingerprint = Random::mix_bits(fingerprint + static_cast<std::uint64_t>(entry.kind) + 1);
+    if (entry.kind == EntryKind::kData) {
+      fingerprint = Random::mix_bits(fingerprint + entry.address) +
+                    combine_check_values(entry.get_hash(), entry.checksum);
+    }
+  }
+  return fingerprint;
 }
 
 }  // namespace
@@ -94,6 +114,8 @@ struct FragmentReader::Read {
   /// checksums yet.
   bool has_combined_checks = false;
   bool is_repeated = false;
+  /// Of the entries that the ReadIndex has supplied to this read, or to the one that it repeats.
+  std::uint64_t fingerprint = 0;
 
   [[nodiscard]] SlotId get_slot_id() const { return {key, range.first_block / kBlocksPerSlot}; }
   [[nodiscard]] bool is_cacheable() const {
@@ -143,6 +165,8 @@ bool FragmentReader::prepare_read(Read& read, ChunkView& view) {
         make_error(ErrorCode::kTimeout, "the read's deadline passed while it waited for the disk");
   } else if (view.is_damaged() && read.mode != ReadMode::kSurvivingData) {
     read.admission = make_damage_error(*view.get_chunk());
+  } else if (view.get_chunk() == nullptr && read.is_repeated) {
+    read.admission = make_change_error(read.key);
   } else if (view.get_chunk() != nullptr) {
     read.fragment.seal = view.get_chunk()->attributes.seal;
     if (read.mode == ReadMode::kWithOptionalVersions && capture_without_pages(read, view)) {
@@ -154,6 +178,12 @@ bool FragmentReader::prepare_read(Read& read, ChunkView& view) {
     if (!view.is_complete()) {
       start_prefetch(read, view);
       return false;
+    }
+    // The repetition has lost its position in the chunk's queue, so a deletion or a fold that was
+    // submitted after the read may have run.
+    if (read.is_repeated && compute_fingerprint(blocks_) != read.fingerprint) {
+      read.admission = make_change_error(read.key);
+      return true;
     }
     record_hint(read, view);
     capture_blocks(read);
@@ -286,6 +316,7 @@ bool FragmentReader::capture_without_pages(Read& read, ChunkView& view) {
     }
   }
   read.has_combined_checks = true;
+  read.fingerprint = compute_fingerprint(blocks_);
   read.fragment.seal = view.get_chunk()->attributes.highest_version;
   for (std::uint32_t index = 0; index < blocks_.size(); ++index) {
     const IndexEntry& entry = blocks_[index];
@@ -326,6 +357,7 @@ void FragmentReader::repeat_with_pages(std::unique_ptr<Read> read) {
   repetition->max_running_blocks = read->max_running_blocks;
   repetition->share = read->share;
   repetition->is_repeated = true;
+  repetition->fingerprint = read->fingerprint;
   submit_read(std::move(repetition));
 }
 

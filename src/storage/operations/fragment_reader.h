@@ -18,6 +18,7 @@ void report_version(DamageTracker& damage, ChunkFragment& fragment, std::uint32_
 ///
 /// With ReadMode::kWithOptionalVersions, the ReadIndex stands in for pages that are not cached. A
 /// read that then meets an error starts again with the pages, and only that attempt judges damage.
+/// It fails with kConflict if its blocks have changed between the attempts.
 class FragmentReader {
  public:
   FragmentReader(StoreContext& context, OperationScheduler& scheduler)
