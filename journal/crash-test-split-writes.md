@@ -15,5 +15,7 @@ There are up to 2^19 subsets, so it tries those that the later reads suggest. Th
 Seed 1201 failed for another reason. `restore_slots` returned its documented `kConflict` for layers that exceed one commit, and the workload expected only `kNoSpace`.
 It now requires that every slot is marked as lost, and restores the chunk again.
 
-Seed 1918 still fails, the only one of about 2,000. With 0.2% of the reads failing, an open returns `kIoError` with "reads fail all over the disk". By the code, the retries
-at the end of the log collect failed probes of both superblocks, even from different attempts. That errs on the safe side, since the alternative is to take an outage for damage, so it is unchanged.
+Seed 1918 was the store's fault. With 0.2% of the reads failing, an open returned `kIoError` with "reads fail all over the disk". Every open repeats the read at
+the end of the log eight times, and one failed probe of each superblock, even in different attempts, counted as an outage. Counting only the probes of one attempt would take
+more outages for damage, and still fail at times. So the attempts start over once if any probe has succeeded. Damage still needs a whole series
+in which one superblock was always readable. Other changes have altered that seed's history, so `OpensDespiteOneFailedProbeOfEachSuperblock` reproduces it.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "disk_store_fixture.h"
+#include "storage/format/superblock.h"
 
 namespace kobalt {
 namespace {
@@ -90,6 +91,21 @@ TEST_P(TransientErrorTest, OutageThatStartsDuringRecoveryNeverShortensLog) {
 TEST_P(TransientErrorTest, ShortOutageDoesNotMakeDiskLookBlank) {
   fail_reads_for(100ms);
   EXPECT_TRUE(open_disk());
+}
+
+TEST_F(DiskStoreTest, OpensDespiteOneFailedProbeOfEachSuperblock) {
+  ASSERT_TRUE(write_blocks(kKey, {0, 1}));
+  // Every open repeats the read at the end of the log, and probes the superblocks each time.
+  std::array<int, storage::kSuperblockAddresses.size()> read_counts{};
+  disk.get_conditions().is_unreadable = [&](std::uint64_t offset_bytes) {
+    const auto* address =
+        std::ranges::find(storage::kSuperblockAddresses, offset_bytes / kBlockBytes);
+    const auto index = address - storage::kSuperblockAddresses.begin();
+    return address != storage::kSuperblockAddresses.end() && ++read_counts.at(index) == 4 + index;
+  };
+  EXPECT_TRUE(open_disk());
+  EXPECT_GT(std::ranges::min(read_counts), 5);
+  disk.get_conditions() = {};
 }
 
 TEST_F(DiskStoreTest, FailedWriteIsRepeated) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bitset>
 #include <cstring>
+#include <utility>
 
 #include "base/concurrent.h"
 #include "base/mutation.h"
@@ -56,8 +57,21 @@ struct DeviceAccess::Read {
   std::uint32_t running_group_count = 0;
   std::uint32_t running_blocks = 0;
   std::bitset<kSuperblockAddresses.size()> failed_probes;
+  bool has_successful_probe = false;
+  bool is_second_series = false;
   VerifiedBlocks result;
   VerifiedCallback callback;
+
+  /// Returns whether another attempt follows. Rare errors can hit each superblock once, which shows
+  /// no outage. The attempts then start over once, and only the second series counts.
+  bool prepare_retry() {
+    if (retry_count == limits.retry_count && failed_probes.all() && has_successful_probe &&
+        !std::exchange(is_second_series, true)) {
+      retry_count = 0;
+      failed_probes.reset();
+    }
+    return retry_count < limits.retry_count;
+  }
 
   /// `group_data` is what the device returned from the group's first address.
   void verify_group(std::span<const RequestedBlock> group, const Buffer& group_data,
@@ -224,8 +238,7 @@ void DeviceAccess::finish_attempt(const ReadPointer& read) {
     if (read->retry_count > 0 || result.read_error) {
       transient_error_handler_();
     }
-  } else if (read->retry_count < read->limits.retry_count &&
-             !is_mutated("store_never_repeats_read")) {
+  } else if (read->prepare_retry() && !is_mutated("store_never_repeats_read")) {
     read->blocks.assign(read->failed_blocks.begin(), read->failed_blocks.end());
     read->failed_blocks.clear();
     schedule_retry(read->retry_count++, [this, read] { probe_device(read); });
@@ -253,6 +266,8 @@ void DeviceAccess::probe_device(const ReadPointer& read) {
                                          finish = std::move(finish)](Result<void> result) mutable {
                           if (!result || is_zeroed(block.get_span())) {
                             read->failed_probes.set(index);
+                          } else {
+                            read->has_successful_probe = true;
                           }
                           finish({});
                         }));
