@@ -37,4 +37,5 @@ id and the sequence at which its session began. Comparing the volume's last comm
 sends again after the gateway's restart, because resuming an export is a command. The first version refused the repetition of a forced attach for that
 reason. Now a repetition continues if its first copy passed the check and the volume still has that attachment.
 
-**Cost.** One more query of the leader for each request, and two for a destructive one. Tests: `tests/cluster/test_api_sequences.py`.
+**Cost.** One more query of the leader for each request, and two for a destructive one. Tests: `tests/cluster/test_api_sequences.py`. The simulator has no HTTP
+server, so `deliver_late_destructive_requests` and the mutation `command_ignores_known_sequence` cover only the leader's comparison.

@@ -19,4 +19,5 @@ The first two were reproduced, and passed when the archive was from just after t
 - A repeated deletion of a snapshot leaves the layer map too. By argument only, its fold could bring back rolled-back blocks.
 - A restore job changes only a volume that still names it as its importer.
 
-**Tests.** `test_outdated_archive.py`.
+**Tests.** `test_outdated_archive.py`, and the scenarios `recover_archive_with_open_import` and `recover_archive_with_open_group` with the mutations
+`recovery_keeps_open_import` and `recovery_keeps_open_group`.

@@ -27,6 +27,7 @@ std::vector<Scenario> list_durability_scenarios();
 std::vector<Scenario> list_fencing_scenarios();
 std::vector<Scenario> list_hidden_fault_scenarios();
 std::vector<Scenario> list_interruption_scenarios();
+std::vector<Scenario> list_late_change_scenarios();
 std::vector<Scenario> list_listing_scenarios();
 std::vector<Scenario> list_lost_commit_scenarios();
 std::vector<Scenario> list_membership_scenarios();

@@ -41,11 +41,11 @@ void add_import_marker(proto::VolumeRecord& volume, const proto::LayerSet& layer
 /// the layer map, and the servers would delete or fold the layers of every later write. An import
 /// gets a marker instead, with which the operator keeps or discards its content.
 void close_open_operations(proto::VolumeRecord& volume) {
-  if (volume.has_snapshot_group()) {
+  if (volume.has_snapshot_group() && !is_mutated("recovery_keeps_open_group")) {
     volume.mutable_snapshots()->RemoveLast();
     volume.clear_snapshot_group();
   }
-  if (volume.has_import_base()) {
+  if (volume.has_import_base() && !is_mutated("recovery_keeps_open_import")) {
     add_import_marker(volume, volume.import_base(), !volume.is_import_base_pending());
     volume.clear_import_base();
     volume.clear_is_import_base_pending();

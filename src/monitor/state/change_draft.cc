@@ -239,7 +239,7 @@ void ChangeDraft::retain_copies(PartitionId partition_id, const PartitionRow& ro
 
 Result<void> check_not_superseded(const std::string& subject, std::uint64_t command_sequence,
                                   std::uint64_t known_sequence) {
-  if (command_sequence > known_sequence) {
+  if (command_sequence > known_sequence && !is_mutated("command_ignores_known_sequence")) {
     return make_error(
         ErrorCode::kConflict,
         "another command changed {} at sequence={}, after known_sequence={}; try again", subject,
