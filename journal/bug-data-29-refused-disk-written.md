@@ -49,3 +49,17 @@ Monitors that have lost their state cannot name the earlier machine, and their r
 The report of closed disks could wait in the leader's queue behind a commit that needed the vote of that very server, so a move
 after a clean stop was refused. `test_reinstalled_server_keeps_its_rack_unless_it_names_another` failed in 4 of 13 runs
 on a busy machine. The leader now also keeps the report in memory as it arrives, and 18 of 18 runs passed.
+
+## A new leader
+
+A review found that only the leader's memory knew of a process that had opened the disks after their clean stop, and had not registered yet. After a failover,
+the recorded stop let another machine write. `test_new_leader_allows_no_takeover_of_reopened_disks` reproduced it.
+
+| Option | Verdict |
+|---|---|
+| Record the opener in etcd before it is answered | The record would queue behind a commit that may need the vote on those very disks. |
+| Mark each disk as open or closed | It would also cover monitors without their state, but changes the disk format and every start. Not built. |
+| Trust only a report of closed disks that reached this leader | Chosen. A move after a failover needs `--previous-machine-is-off`. |
+
+The opener is now also identified by its hardware id, since two machines can use one address in turn. `refuse_takeover_of_reopened_disks` has the mutation
+`identity_new_leader_trusts_stop`. Until an upgrade is finalized, the recorded stop still suffices, because a stopped cluster of an earlier release has nothing else.

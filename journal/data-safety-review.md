@@ -25,8 +25,8 @@ Takeovers, founding, stored rows and socket paths were only read.
 
 All are by the code, and none was reproduced.
 
-- A takeover of shared disks trusts the leader's memory that no process has opened them since their clean stop. A new leader, or one without
-  its state, does not know that.
+- Monitors without their state refuse no takeover of shared disks, and the registered machine may always start again. Only the takeover mark guards
+  those cases. The caveat about [a new leader](bug-data-29-refused-disk-written.md#a-new-leader) was reproduced and fixed.
 - Until an upgrade is finalized, DATA-40 stays, and a migration back to a revoked gateway relies on pids.
 - A backup does not record that its snapshot is `altered`.
 - Unanswered writes before `NBD_CMD_DISC` can fail. Their client has chosen not to learn the result.

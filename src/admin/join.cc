@@ -258,8 +258,8 @@ class Joiner {
         !options_.is_previous_machine_off) {
       return make_error(
           ErrorCode::kFailedPrecondition,
-          "--id {} belongs to the server at {}, which has not stopped cleanly and may still write "
-          "to its disks; if that machine is off, add --previous-machine-is-off",
+          "--id {} belongs to the server at {}, which is not known to have closed its disks and "
+          "may still write to them; if that machine is off, add --previous-machine-is-off",
           options_.server_id, registration->other_machine_address());
     }
     if (options_.is_previous_machine_off) {

@@ -71,8 +71,8 @@ void StartupGuard::query_monitors(Duration timeout) {
             return;
           }
           callback_(make_error(ErrorCode::kFailedPrecondition,
-                               "server_id={0} belongs to the server at {1}, which has not stopped "
-                               "cleanly and may still write to its disks; "
+                               "server_id={0} belongs to the server at {1}, which is not known to "
+                               "have closed its disks and may still write to them; "
                                "if that machine is off, run `kobalt cluster join` with --id {0} "
                                "--previous-machine-is-off, or add --take-over-incarnation={2}",
                                options_.server_id, reply->other_machine_address(),

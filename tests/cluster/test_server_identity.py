@@ -32,6 +32,11 @@ CLONE_NEWNET = 0x40000000
 OPTIONS = {"servers": 3, "disk_size": "64M", "partitions": 16}
 
 
+def has_takeover_mark(path):
+    with path.open("rb") as disk:
+        return os.pread(disk.fileno(), 8, BLOCK_BYTES) == b"KOBALTTM"
+
+
 def test_second_process_at_the_address_of_a_server_changes_nothing(start_cluster, tmp_path):
     cluster = start_cluster(**OPTIONS, disks=1)
     incarnation = cluster.list_servers()["server-1"]["incarnation"]
@@ -185,6 +190,39 @@ def test_disk_with_a_delayed_write_is_not_taken_over(start_cluster, tmp_path):
     assert "--previous-machine-is-off" in log_path.read_text()
 
 
+def test_new_leader_allows_no_takeover_of_reopened_disks(start_cluster, tmp_path):
+    cluster = start_cluster(**OPTIONS, disks=1, monitors=1)
+    (path,) = cluster.get_disk_paths("server-1")
+    host = cluster.list_servers()["server-1"]["address"].rsplit(":", 1)[0]
+    command_line = get_command_line(cluster, "server-1")
+    cluster.stop_processes("server-1")
+    log_path = tmp_path / "servers.log"
+    with contextlib.ExitStack() as stack:
+
+        def start_machine(port):
+            device = stack.enter_context(create_loop_device(path))
+            arguments = replace_options(
+                list(command_line), disk=device, address=f"{host}:{port}", http_address="off"
+            )
+            return stack.enter_context(run_server(arguments, log_path))
+
+        # It hangs after its first write, and before it registers.
+        second = start_machine(7401)
+        wait_until(lambda: has_takeover_mark(path), "the second machine writes to the disk")
+        second.send_signal(signal.SIGSTOP)
+        cluster.kill_processes("monitor-1")
+        cluster.try_start_processes("monitor-1", "--timeout=1s")
+        contents = path.read_bytes()
+        third = start_machine(7402)
+        wait_until(
+            lambda: third.poll() is not None or path.read_bytes() != contents,
+            "the third machine exits or writes",
+        )
+        is_unchanged = path.read_bytes() == contents
+    assert is_unchanged
+    assert "--previous-machine-is-off" in log_path.read_text()
+
+
 def test_join_takes_over_disks_only_with_a_confirmation(tmp_path):
     with contextlib.ExitStack() as stack:
         deployment = Deployment(tmp_path, stack)
@@ -246,12 +284,7 @@ def test_two_restarting_machines_do_not_displace_each_other_forever(start_cluste
         )
         commands = [second_command, first_command]
         processes = [stack.enter_context(run_server(second_command, tmp_path / "0.log"))]
-
-        def has_takeover_mark():
-            with path.open("rb") as disk:
-                return os.pread(disk.fileno(), 8, BLOCK_BYTES) == b"KOBALTTM"
-
-        wait_until(has_takeover_mark, "the second machine has marked the disk")
+        wait_until(lambda: has_takeover_mark(path), "the second machine has marked the disk")
         # Half of the takeover delay leaves each machine the most time to displace the other.
         time.sleep(2)
         processes.append(stack.enter_context(run_server(first_command, tmp_path / "1.log")))

@@ -581,6 +581,38 @@ void take_over_disks(Scheduler& scheduler) {
   simulation.workload.cover_volumes(OperationKind::kRead);
 }
 
+/// After its clean stop the server opens its disks again, and hangs before it registers. The
+/// successor asks a new leader.
+void refuse_takeover_of_reopened_disks(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& original = *shuffle_replicas(simulation)[0];
+  const Incarnation incarnation = original.find_context()->incarnation;
+  original.stop_cleanly();
+  scheduler.run_for(20s);
+  const DiskCounters& counters = original.get_disks()[0].get_counters();
+  const std::uint64_t write_count = counters.write_count;
+  original.start_process();
+  require_condition(scheduler.run_until([&] { return counters.write_count > write_count; }),
+                    "the original writes to its disk again");
+  original.set_paused(true);
+  std::ranges::for_each(simulation.cluster.get_monitors(), &Node::crash_process);
+  std::ranges::for_each(simulation.cluster.get_monitors(), &Node::start_process);
+  const std::unique_ptr<ServerNode> successor = original.clone_machine();
+  successor->set_takeover_incarnation(0);
+  successor->start_process();
+  scheduler.run_for(30s);
+  require_condition(
+      !successor->is_running() && successor->get_disks()[0].get_counters().write_count == 0,
+      "a new leader allows no unconfirmed takeover");
+  original.retire_node();
+  successor->set_takeover_incarnation(incarnation);
+  successor->start_process();
+  simulation.cluster.wait_until("the successor serves",
+                                [&] { return successor->find_context() != nullptr; });
+  simulation.workload.cover_volumes(OperationKind::kRead);
+}
+
 /// The copy's disk has been replaced and released since, and the original is down.
 void start_copy_of_released_disk(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
@@ -800,6 +832,7 @@ std::vector<Scenario> list_disk_scenarios() {
       {"cut_power_during_local_move", cut_power_during_local_move},
       {"start_server_from_copied_disks", start_server_from_copied_disks},
       {"take_over_disks", take_over_disks},
+      {"refuse_takeover_of_reopened_disks", refuse_takeover_of_reopened_disks},
       {"start_copy_of_released_disk", start_copy_of_released_disk},
       {"restore_corrected_disks", restore_corrected_disks},
       {"start_blank_machine_with_used_id", start_blank_machine_with_used_id},

@@ -83,18 +83,41 @@ const ServerEntry* find_other_machine(const ClusterState& state, const Request& 
   return has_other_id || entry->address != request.address() ? entry : nullptr;
 }
 
-/// No timeout bounds a write that has left a process, so only its own report excludes one.
+/// Returns the request's address, followed by its hardware id if it has one.
+std::string get_opener_name(const proto::GetRegistrationRequest& request) {
+  return request.address() + "\n" + request.machine_id().substr(0, request.machine_id().find('/'));
+}
+
+/// `cluster join` sends no hardware id, so that counts only if both names have one.
+bool is_same_opener(std::string_view first, std::string_view second) {
+  return first == second || (first.ends_with('\n') && second.starts_with(first)) ||
+         (second.ends_with('\n') && first.starts_with(second));
+}
+
+/// No timeout bounds a write that has left a process, so only its own report excludes one. That
+/// must have reached this leader, because an earlier one may have let a process open the disks
+/// since. It could not record that: a commit may need the vote on those disks.
 bool may_other_machine_write(const ClusterState& state, const ServerTracker& tracker,
                              const proto::GetRegistrationRequest& request) {
   const auto server_id = static_cast<ServerId>(request.server_id());
-  const proto::ServerRecord& record = state.get_servers().at(server_id);
-  const Incarnation incarnation = state.get_map().servers.at(server_id).incarnation;
-  const bool is_released = state.is_enabled(Feature::kAwaitedMembers)
-                               ? record.released_incarnation() == incarnation ||
-                                     tracker.get_view(server_id).released_incarnation == incarnation
-                               : record.is_stopped_cleanly();
-  const std::string& opener_address = tracker.get_view(server_id).opener_address;
-  return !is_released || (!opener_address.empty() && opener_address != request.address());
+  const ServerView& view = tracker.get_view(server_id);
+  const bool is_released =
+      state.is_enabled(Feature::kAwaitedMembers) && !is_mutated("identity_new_leader_trusts_stop")
+          ? view.released_incarnation == state.get_map().servers.at(server_id).incarnation
+          : state.get_servers().at(server_id).is_stopped_cleanly();
+  return !is_released || (!view.opener_address.empty() &&
+                          !is_same_opener(view.opener_address, get_opener_name(request)));
+}
+
+/// Keeps the hardware id of an opener that `request` names without it.
+void record_opener(const ClusterState& state, ServerTracker& tracker,
+                   const proto::GetRegistrationRequest& request) {
+  const auto server_id = static_cast<ServerId>(request.server_id());
+  const std::string name = get_opener_name(request);
+  if (state.get_map().servers.contains(server_id) &&
+      !tracker.get_view(server_id).opener_address.starts_with(name)) {
+    tracker.record_opener(server_id, name);
+  }
 }
 
 /// A copy of a server's disks passes the rollback check, so only silence shows that they moved.
@@ -256,7 +279,7 @@ Result<proto::Registration> get_registration(ChangeDraft& draft, ServerTracker& 
         }
         if (is_start && !registration.is_other_machine_live() &&
             !registration.may_other_machine_write()) {
-          tracker.record_opener(request.server_id(), request.address());
+          record_opener(draft.get_state(), tracker, request);
         }
         if (registration.is_other_machine_live()) {
           tracker.edit_assessment(request.server_id()).was_duplicate_refused = true;
@@ -341,10 +364,8 @@ Result<proto::Empty> stop_server(ChangeDraft& draft, const ServerTracker& tracke
     return validate_incarnation(draft.find_entry(server_id), server_id, request.incarnation())
         .map([&] {
           save_positions(draft, tracker, server_id);
-          proto::ServerRecord& record = draft.edit_record(server_id);
-          if (request.are_disks_released()) {
-            record.set_released_incarnation(request.incarnation());
-          } else {
+          if (!request.are_disks_released()) {
+            proto::ServerRecord& record = draft.edit_record(server_id);
             merge_disks(*record.mutable_disks(), request.disks());
             record.set_is_stopped_cleanly(true);
           }

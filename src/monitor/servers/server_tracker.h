@@ -117,9 +117,10 @@ struct ServerView {
   Duration attempt_deadline{};
   /// Until then, it counts as starting, which includes opening its disks.
   Duration start_deadline{};
-  /// The address of the last process that could open the disks since the server registered.
+  /// The address and hardware id of the last process that could open the disks since the server
+  /// registered.
   std::string opener_address;
-  /// The last incarnation that has reported closed disks, which etcd may not have recorded yet.
+  /// The last incarnation that has reported closed disks to this leader.
   Incarnation released_incarnation = 0;
   /// Another machine was allowed to take its disks over, and the registered one has not started
   /// since.
