@@ -31,7 +31,8 @@ for seconds, which the fault model tolerates. An acknowledged write reverted for
 versions, so A votes and the next seal outranks the write. The decision is in memory, and is asked for again if A restarts before it has recovered.
 
 **Limits.** If the write was acknowledged and the volume has been detached cleanly, no seal follows the operator's decision. B then keeps its unknown block,
-status shows `no_good_copy`, and reads that ask B fail until the block is overwritten.
+status shows `no_good_copy`, and reads that ask B fail until the block is overwritten. By the code, an unverified replica that has exhausted its reserve still stores
+another member's intact write as unknown, since it could otherwise never vote. The older block is then gone if that single copy is damaged later.
 
 **Tests.** `test_damaged_stray_write.py`, `spec/undecided_write.pml`, the scenarios `damage_stray_write_beside_power_cut` and `damage_last_copy_of_*`,
 and the mutations `r10_adopt_undecided_write` and `r10_skip_undecided_write`.
