@@ -12,7 +12,6 @@
 #include "admin/volumes.h"
 #include "base/content_hash.h"
 #include "config/text_file.h"
-#include "protocol/messages/block_finding_kinds.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/scrub_methods.h"
 
@@ -40,6 +39,10 @@ Result<void> visit_servers(Session& session,
     }
     return result;
   });
+}
+
+bool awaits_accepted_loss(proto::BlockFinding::Kind kind) {
+  return kind == proto::BlockFinding::INDEX_LOST || kind == proto::BlockFinding::UNDECIDED_WRITE;
 }
 
 Result<std::vector<proto::BlockFinding>> list_waiting_ranges(Session& session, VolumeId volume_id) {

@@ -4,7 +4,6 @@
 #include <fmt/chrono.h>
 
 #include "base/units.h"
-#include "protocol/messages/block_finding_kinds.h"
 #include "protocol/messages/export_address.h"
 
 namespace kobalt {
@@ -12,14 +11,11 @@ namespace kobalt {
 Json convert_to_json(const FindingList& findings) {
   Json list = Json::array();
   for (const proto::BlockFinding& finding : findings) {
-    list.push_back(
-        {{"volume", finding.volume_name()},
-         {"offset_bytes", finding.offset_bytes()},
-         {"size_bytes", finding.size_bytes()},
-         {"kind", finding.kind() == kUndecidedWriteKind
-                      ? "undecided_write"
-                      : absl::AsciiStrToLower(proto::BlockFinding::Kind_Name(finding.kind()))},
-         {"server_ids", finding.server_ids()}});
+    list.push_back({{"volume", finding.volume_name()},
+                    {"offset_bytes", finding.offset_bytes()},
+                    {"size_bytes", finding.size_bytes()},
+                    {"kind", absl::AsciiStrToLower(proto::BlockFinding::Kind_Name(finding.kind()))},
+                    {"server_ids", finding.server_ids()}});
   }
   return list;
 }

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/messages/block_finding_kinds.h"
 #include "protocol/messages/disk_methods.h"
 #include "protocol/messages/scrub_methods.h"
 
@@ -136,7 +135,7 @@ void DeadServerOperator::give_up_undecided_writes(const proto::ClusterStatus& st
       kGetScrubStatus, {}, lifetime_.guard([=](const Result<proto::ScrubStatus>& reply) {
         const proto::ScrubStatus scrub = reply.value_or(proto::ScrubStatus());
         for (const proto::BlockFinding& finding : scrub.findings()) {
-          if (finding.kind() == kUndecidedWriteKind) {
+          if (finding.kind() == proto::BlockFinding::UNDECIDED_WRITE) {
             std::ranges::for_each(finding.server_ids(), std::bind_front(send_acceptance, finding));
           }
         }

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "monitor/status/findings.h"
-#include "protocol/messages/block_finding_kinds.h"
 
 namespace kobalt {
 namespace {
@@ -37,7 +36,7 @@ std::vector<proto::BlockFinding> collect_findings(const ClusterState& state,
   for (auto& [key, finding] : findings_by_key) {
     // The server with the damaged copy of an undecided write reports the range too.
     Key undecided_key = key;
-    std::get<4>(undecided_key) = kUndecidedWriteKind;
+    std::get<4>(undecided_key) = proto::BlockFinding::UNDECIDED_WRITE;
     if (finding.kind() != proto::BlockFinding::NO_GOOD_COPY ||
         !findings_by_key.contains(undecided_key)) {
       findings.push_back(std::move(finding));
@@ -47,13 +46,12 @@ std::vector<proto::BlockFinding> collect_findings(const ClusterState& state,
 }
 
 std::string describe_consequence(const proto::BlockFinding& finding) {
-  if (finding.kind() == kUndecidedWriteKind) {
-    return fmt::format(
-        "have a newer write that is damaged and may have been acknowledged, and their chunk is "
-        "stalled; `kobalt damage accept-loss {} --confirm-data-loss` keeps the older content",
-        finding.volume_name());
-  }
   switch (finding.kind()) {
+    case proto::BlockFinding::UNDECIDED_WRITE:
+      return fmt::format(
+          "have a newer write that is damaged and may have been acknowledged, and their chunk is "
+          "stalled; `kobalt damage accept-loss {} --confirm-data-loss` keeps the older content",
+          finding.volume_name());
     case proto::BlockFinding::NO_MAJORITY:
       return "differ between the replicas, and no two agree; overwrite them";
     case proto::BlockFinding::QUARANTINED:

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "protocol/messages/block_finding_kinds.h"
 #include "server/repair/chunk_source.h"
 
 namespace kobalt {
@@ -79,7 +78,7 @@ BlockFindings DamageRepairer::list_findings() const {
   for (const ChunkKey& key : context_.undecided_writes.list_chunks()) {
     for (const BlockRange range :
          context_.undecided_writes.list_ranges(key, context_.loop.get_time())) {
-      add_finding(findings, kUndecidedWriteKind, key, range);
+      add_finding(findings, proto::BlockFinding::UNDECIDED_WRITE, key, range);
     }
   }
   for (const auto& [key, chunk] : chunks_) {
