@@ -48,6 +48,7 @@ elif (($# == 0)); then
   spec/check_socket_paths.sh
   spec/check_omitted_versions.sh
   spec/check_chunk_claims.sh
+  spec/check_resumption.sh
   grep '^[0-9]' spec/scenarios.txt | xargs -L 1 -P "$(get_job_count)" spec/check.sh
 else
   echo "usage: $0 [GENERATIONS UPDATES MOVES RESTARTS LEASES DEFECT]" >&2
