@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include "client/cluster/map_bootstrap.h"
 #include "client/migration/shared_volume.h"
 #include "client/volume/client_context.h"
 #include "protocol/messages/monitor_methods.h"
@@ -42,7 +43,8 @@ Callback<proto::VolumeInfo> make_standby_completion(Attacher& attacher, VolumeCa
 }  // namespace
 
 Client::Client(const RpcContext& context, ClientOptions options)
-    : context_(std::make_unique<ClientContext>(context, options.monitor_addresses, options.tuning,
+    : rpc_context_(context),
+      context_(std::make_unique<ClientContext>(context, options.monitor_addresses, options.tuning,
                                                std::move(options.origin_cache))),
       attacher_(
           std::make_unique<Attacher>(*context_, std::move(options.holder_name), options.lock_id)) {
@@ -71,6 +73,37 @@ void Client::attach_volume(proto::AttachVolumeRequest request, Callback<Describe
 
 std::unique_ptr<Volume> Client::resume_volume(const proto::VolumeInfo& volume) {
   return std::make_unique<SharedVolume>(*attacher_, volume, nullptr);
+}
+
+void Client::set_address_handler(std::function<void(const proto::ServerAddresses&)> handler) {
+  context_->servers.set_address_handler([this, handler = std::move(handler)] {
+    const ClusterMap& map = context_->servers.get_map();
+    proto::ServerAddresses addresses;
+    addresses.set_epoch(map.epoch);
+    for (const auto& [server_id, entry] : map.servers) {
+      if (!entry.address.empty()) {
+        addresses.add_addresses(entry.address);
+      }
+    }
+    handler(addresses);
+  });
+}
+
+bool Client::poll_server_map(const proto::ServerAddresses& addresses) {
+  if (!map_bootstrap_ && !addresses.addresses().empty()) {
+    map_bootstrap_ = std::make_unique<MapBootstrap>(
+        rpc_context_, context_->servers,
+        std::vector(addresses.addresses().begin(), addresses.addresses().end()));
+  }
+  return map_bootstrap_ && map_bootstrap_->is_complete();
+}
+
+std::unique_ptr<Volume> Client::continue_snapshot(const proto::AttachmentCheckpoint& checkpoint) {
+  std::unique_ptr<Volume> snapshot;
+  attacher_->continue_attachment(
+      checkpoint, [&](Result<Attached> attached) { snapshot = std::move(attached->volume); });
+  KOBALT_CHECK(snapshot != nullptr);
+  return snapshot;
 }
 
 void Client::refresh_settings() { context_->leases.renew_early(); }

@@ -10,12 +10,13 @@
 #include "client/common/client_tuning.h"
 #include "client/meter/client_statistics.h"
 #include "client/volume/volume.h"
-#include "protocol/messages/volume.pb.h"
+#include "protocol/messages/checkpoint.pb.h"
 #include "protocol/rpc/rpc_channel.h"
 
 namespace kobalt {
 
 class Attacher;
+class MapBootstrap;
 class OriginCache;
 struct ClientContext;
 
@@ -73,11 +74,24 @@ class Client {
   /// the holder or the standby.
   [[nodiscard]] std::unique_ptr<Volume> resume_volume(const proto::VolumeInfo& volume);
 
+  // Rule R14.
+
+  /// `handler` runs whenever the map has a new address.
+  void set_address_handler(std::function<void(const proto::ServerAddresses&)> handler);
+  /// Returns whether a server has supplied a map with which checkpoints can be continued. The first
+  /// call with any `addresses` starts to ask them.
+  [[nodiscard]] bool poll_server_map(const proto::ServerAddresses& addresses);
+  /// Attaches a snapshot without the monitors. Requires that poll_server_map has returned true.
+  [[nodiscard]] std::unique_ptr<Volume> continue_snapshot(
+      const proto::AttachmentCheckpoint& checkpoint);
+
   [[nodiscard]] ClientStatistics collect_statistics() const;
 
  private:
+  RpcContext rpc_context_;
   std::unique_ptr<ClientContext> context_;
   std::unique_ptr<Attacher> attacher_;
+  std::unique_ptr<MapBootstrap> map_bootstrap_;
 };
 
 }  // namespace kobalt

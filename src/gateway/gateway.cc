@@ -141,8 +141,13 @@ Gateway::Gateway(const RpcContext& context, GatewayOptions options, GatewayHost&
       dispatcher_(dispatcher),
       monitors_(context, options_.monitor_addresses),
       control_server_(std::make_unique<RpcServer>(context)),
+      resumer_(context.loop, host, dispatcher),
       reconciler_(context.loop, monitors_, host, dispatcher, options_.identity,
-                  std::bind_front(&Gateway::restore_target, this), std::move(restoration_handler)),
+                  std::bind_front(&Gateway::restore_target, this), 
+                  [this, handler = std::move(restoration_handler)](Result<void> result) mutable {
+                    resumer_.finish_resumption();
+                    handler(std::move(result));
+                  }),
       leader_link_(context.loop, monitors_, options_, std::bind_front(&Gateway::run_command, this),
                    std::bind_front(&ExportReconciler::compare_digest, &reconciler_)),
       link_prober_(context, monitors_, options_.monitor_addresses,

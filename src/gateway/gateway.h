@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "gateway/checkpoint_resumer.h"
 #include "gateway/export_dispatcher.h"
 #include "gateway/export_reconciler.h"
 #include "gateway/leader_link.h"
@@ -25,6 +26,9 @@ class Gateway {
   Result<std::string> listen(const std::string& address) {
     return control_server_->listen(address);
   }
+
+  /// See CheckpointResumer::set_service_handler.
+  void set_resumption_handler(Task handler) { resumer_.set_service_handler(std::move(handler)); }
 
   /// Stops serving and ends every attachment, so that the next start resumes it without recovery.
   void suspend_exports(Task completion);
@@ -58,6 +62,7 @@ class Gateway {
   /// Null once the gateway is stopping.
   std::unique_ptr<RpcServer> control_server_;
   std::set<std::string> pending_lookups_;
+  CheckpointResumer resumer_;
   ExportReconciler reconciler_;
   LeaderLink leader_link_;
   LinkProber link_prober_;

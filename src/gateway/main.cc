@@ -95,6 +95,7 @@ Result<void> serve_until_signal(GatewayEnvironment& environment, const Arguments
   };
   gateway = std::make_unique<Gateway>((*runtime)->get_context(), environment.options,
                                       environment.host, *dispatcher, handle_restoration);
+  gateway->set_resumption_handler([] { sd_notify(0, "READY=1"); });
   Timer shutdown_timer(loop);
   const auto signal_watcher = watch_shutdown_signals(loop, [&] {
     if (!std::exchange(is_stopping, true)) {

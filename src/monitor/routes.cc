@@ -110,6 +110,19 @@ void handle_registration(Leader& leader, proto::RegisterServerRequest request,
 }
 
 void handle_stop(Leader& leader, proto::StopServerRequest request, Responder responder) {
+  if (request.is_retraction()) {
+    // Rule R15. A registration that is in the log has consumed the stop, and blocks other changes.
+    const proto::ServerRecord* pending = leader.get_pipeline().find_pending_record(request.server_id());
+    if (leader.get_quorum().get_outage().empty()) {
+      responder.send_error({ErrorCode::kConflict, "the monitors can register the server"});
+      return;
+    }
+    leader.get_tracker().record_release(request.server_id(), 0);
+    if (pending != nullptr && pending->min_stop_incarnation() > request.incarnation()) {
+      responder.send_reply(proto::Empty());
+      return;
+    }
+  }
   // The request may wait behind a commit that needs this server's vote, and so its next process.
   if (request.are_disks_released()) {
     leader.get_tracker().record_release(request.server_id(), request.incarnation());
@@ -120,7 +133,9 @@ void handle_stop(Leader& leader, proto::StopServerRequest request, Responder res
         return stop_server(draft, self.get_tracker(), queued);
       },
       [](Leader& self, const auto& queued, const proto::Empty& reply, Responder pending) {
-        self.get_tracker().record_stop(queued.server_id());
+        if (!queued.is_probe() && !queued.is_retraction()) {
+          self.get_tracker().record_stop(queued.server_id());
+        }
         pending.send_reply(reply);
       });
 }

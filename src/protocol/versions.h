@@ -41,6 +41,7 @@ enum class Feature : std::uint8_t {
   kConditionalCommands,
   kMaintenanceReservations,
   kSites,
+  kResumption,
 };
 
 constexpr ClusterVersion get_required_version(Feature feature) {
@@ -57,6 +58,7 @@ constexpr ClusterVersion get_required_version(Feature feature) {
     case Feature::kConditionalCommands:
     case Feature::kMaintenanceReservations:
     case Feature::kSites:
+    case Feature::kResumption:
       return ClusterVersion::kVersion3;
   }
   return kCurrentVersion;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/map_lookup.h"
 #include "base/mutation.h"
 
 namespace kobalt {
@@ -64,6 +65,27 @@ proto::ServerUpdate ClusterView::build_update(Epoch known_epoch,
   return update;
 }
 
+proto::ViewRecord ClusterView::build_record(std::uint64_t generation_revision) const {
+  proto::ViewRecord record;
+  *record.mutable_update() = build_update(0, generation_revision);
+  if (record.update().generations().is_partial()) {
+    return record;
+  }
+  for (const auto& [volume_id, generation] : seen_generations_) {
+    if (generation > generations_.get_generation(volume_id)) {
+      (*record.mutable_seen_generations())[volume_id] = generation;
+    }
+  }
+  return record;
+}
+
+Result<void> ClusterView::apply_record(const proto::ViewRecord& record) {
+  for (const auto& [volume_id, generation] : record.seen_generations()) {
+    seen_generations_[volume_id] = std::max(seen_generations_[volume_id], generation);
+  }
+  return apply_update(record.update());
+}
+
 Result<void> ClusterView::admit_generation(VolumeId volume_id, Generation generation) {
   if (is_deleted(volume_id)) {
     return make_error(ErrorCode::kFenced, "volume_id={} was deleted", volume_id);
@@ -76,8 +98,37 @@ Result<void> ClusterView::admit_generation(VolumeId volume_id, Generation genera
     return make_error(ErrorCode::kFenced, "generation={} of volume_id={} is older than {}",
                       generation, volume_id, highest);
   }
+  if (generation > highest && recorder_ && !is_mutated("r15_forget_seen_generation")) {
+    proto::ViewRecord record;
+    (*record.mutable_seen_generations())[volume_id] = generation;
+    recorder_(record);
+  }
   highest = std::max(highest, generation);
   return {};
+}
+
+Result<void> ClusterView::admit_version(VolumeId volume_id, Version version) const {
+  const Version* base = base_versions_.empty() ? nullptr : find_value(base_versions_, volume_id);
+  if (base != nullptr && version < *base && !is_mutated("r14_admit_earlier_process")) {
+    return make_error(ErrorCode::kFenced,
+                      "sequence={} of generation={} of volume_id={} belongs to an ended process",
+                      version.sequence, version.generation, volume_id);
+  }
+  return {};
+}
+
+Result<void> ClusterView::admit_process(const proto::ClientHeader& header) {
+  const Version base{header.generation(), header.base_sequence()};
+  if (header.generation() == 0) {
+    return {};
+  }
+  return admit_version(header.volume_id(), base).map([&] {
+    if (base.sequence != 0) {
+      base_versions_[header.volume_id()] = base;
+    } else if (!base_versions_.empty()) {
+      base_versions_.erase(header.volume_id());
+    }
+  });
 }
 
 Result<void> ClusterView::check_fence(VolumeId volume_id, Generation exclusive_generation) const {
@@ -109,7 +160,13 @@ Result<void> ClusterView::apply_generations(const proto::ServerUpdate& update) {
       volume_ids.push_back(entry.volume_id());
     }
   }
+  const std::uint64_t previous_revision = generations_.get_revision();
   return generations_.apply_update(update.generations()).map([&] {
+    if (recorder_ && generations_.get_revision() != previous_revision) {
+      proto::ViewRecord record;
+      *record.mutable_update()->mutable_generations() = update.generations();
+      recorder_(record);
+    }
     for (const proto::GenerationEntry& entry : update.generations().entries()) {
       deletion_revision_ = std::max(
           deletion_revision_, entry.is_deleted() ? entry.revision() : entry.layer_map().revision());
@@ -133,6 +190,11 @@ Result<void> ClusterView::apply_map(std::string_view map_update) {
   Result<void> result = history_.apply_update(map_update);
   if (get_epoch() != previous_epoch) {
     spdlog::debug("installed epoch={}", get_epoch());
+    if (recorder_ && !is_mutated("r15_forget_epoch")) {
+      proto::ViewRecord record;
+      record.mutable_update()->set_map_update(history_.encode_update(previous_epoch));
+      recorder_(record);
+    }
     observer_.handle_new_epoch();
   }
   return result;

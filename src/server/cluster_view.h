@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -9,12 +10,14 @@
 #include "io/event_loop.h"
 #include "placement/map_history.h"
 #include "protocol/messages/generation_table.h"
+#include "protocol/messages/server.pb.h"
 #include "protocol/messages/version_codec.h"
+#include "server/disk_record.pb.h"
 
 namespace kobalt {
 
-/// A server's copy of the map and the generations. It is not stored: every start registers in a new
-/// epoch and receives both.
+/// A server's copy of the map and the generations. It comes from a registration, or from the
+/// ViewJournal of the previous process.
 class ClusterView {
  public:
   struct Observer {
@@ -27,6 +30,13 @@ class ClusterView {
   };
 
   void set_observer(Observer observer) { observer_ = std::move(observer); }
+  /// `recorder`, which may be empty, receives each change before the server acts on it.
+  void set_recorder(std::function<void(const proto::ViewRecord&)> recorder) {
+    recorder_ = std::move(recorder);
+  }
+  /// Like build_update for a receiver without a map. The last page includes the seen generations.
+  [[nodiscard]] proto::ViewRecord build_record(std::uint64_t generation_revision) const;
+  Result<void> apply_record(const proto::ViewRecord& record);
 
   /// The server stores nothing that a program of this version would misread.
   [[nodiscard]] ClusterVersion get_version() const { return version_; }
@@ -79,6 +89,10 @@ class ClusterView {
 
   /// Rule R3: fails with kFenced if a later generation is known, and otherwise remembers this one.
   Result<void> admit_generation(VolumeId volume_id, Generation generation);
+  /// Rule R14: fails with kFenced if a later process of the version's generation is known.
+  [[nodiscard]] Result<void> admit_version(VolumeId volume_id, Version version) const;
+  /// Like admit_version for the header's base sequence, which it then remembers.
+  Result<void> admit_process(const proto::ClientHeader& header);
   /// See kCheckFence.
   [[nodiscard]] Result<void> check_fence(VolumeId volume_id, Generation exclusive_generation) const;
   /// Fails with kFenced if `layers` were those of a snapshot that has been deleted.
@@ -95,9 +109,12 @@ class ClusterView {
   std::uint64_t deletion_revision_ = 0;
   /// The highest generation seen in a request, which may be ahead of `generations_`.
   absl::flat_hash_map<VolumeId, Generation> seen_generations_;
+  /// Is not stored, because the connections of an ended client end with this process.
+  absl::flat_hash_map<VolumeId, Version> base_versions_;
   Epoch staged_epoch_ = 0;
   std::string staged_map_update_;
   Observer observer_;
+  std::function<void(const proto::ViewRecord&)> recorder_;
 };
 
 }  // namespace kobalt

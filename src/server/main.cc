@@ -5,6 +5,7 @@
 #include <fstream>
 #include <utility>
 
+#include "base/content_hash.h"
 #include "base/units.h"
 #include "base/utf8.h"
 #include "config/cluster_config.h"
@@ -24,6 +25,7 @@
 #include "security/machine_agent.h"
 #include "security/secret.h"
 #include "server/disk/position_file.h"
+#include "server/journal_file.h"
 #include "server/machine_memory.h"
 #include "server/server.h"
 #include "server/server_loops.h"
@@ -274,6 +276,10 @@ Result<void> run_server(Arguments arguments) {
   generate_random_bytes(std::as_writable_bytes(std::span(&options.position_key, 1)));
   configure_path_file(*config, options);
   options.open_position_file = std::bind_front(open_position_file, config->runtime_directory);
+  options.view_file = JournalFile::create(
+      std::filesystem::path(config->runtime_directory) / ".positions" /
+      fmt::format("view-{:016x}-{}-{:016x}", config->cluster_id, options.server_id,
+                  compute_content_hash(to_byte_span(options.address))));
   options.trusts_flushes = config->trusts_flushes;
   options.find_signatures = find_device_signatures;
   options.open_device = [&, deadline = TimePoint::clock::now() +

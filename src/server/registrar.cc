@@ -26,6 +26,14 @@ const Disk* find_outdated_disk(const DiskSet& disks) {
              : failed_disks.front();
 }
 
+bool was_resumed(const DiskList& disks, Incarnation incarnation) {
+  return std::ranges::any_of(disks, [&](const Disk* disk) {
+    return std::ranges::any_of(disk->get_record().incarnations(), [&](const auto& entry) {
+      return entry.incarnation() == incarnation && entry.was_resumed();
+    });
+  });
+}
+
 bool is_unanswered(const Error& error) {
   return error.code == ErrorCode::kTimeout || error.code == ErrorCode::kUnavailable;
 }
@@ -74,6 +82,7 @@ void Registrar::fetch_registration() {
       handler_(forward_error(valid));
       return;
     }
+    opening_handler_();
   }
   proto::GetRegistrationRequest request;
   request.set_server_id(options_.server_id);
@@ -98,6 +107,12 @@ void Registrar::fetch_registration() {
 void Registrar::check_disks(proto::Registration registration) {
   if (decode_version(registration.cluster_version()) < kMinPeerVersion) {
     handler_(make_error(ErrorCode::kFailedPrecondition, "{}", kMigrationAdvice));
+    return;
+  }
+  // The next process takes the steps of StartupGuard that this one has skipped.
+  if (disks_.is_ownership_unconfirmed() && !registration.other_machine_address().empty()) {
+    handler_(make_error(ErrorCode::kFailedPrecondition, "server_id={} belongs to the server at {}",
+                        options_.server_id, registration.other_machine_address()));
     return;
   }
   view_.learn_version(registration.cluster_version());
@@ -260,6 +275,8 @@ void Registrar::handle_reply(const proto::RegisterServerReply& reply) {
     send_request();
     return;
   }
+  const bool was_stopped_cleanly =
+      reply.was_stopped_cleanly() && !was_resumed(open_disks_, request_.incarnation() - 1);
   for (Disk* disk : open_disks_) {
     if (has_pending_incarnation(disk)) {
       if (view_.is_enabled(Feature::kStoredRows)) {
@@ -267,17 +284,17 @@ void Registrar::handle_reply(const proto::RegisterServerReply& reply) {
         stored.set_incarnation(request_.incarnation());
         *stored.mutable_disks() = request_.disks();
       }
-      if (reply.was_stopped_cleanly()) {
+      if (was_stopped_cleanly) {
         drop_stopped_incarnations(disk->get_record(), request_.incarnation() - 1);
       }
-      disk->start_serving(reply.was_stopped_cleanly());
+      disk->start_serving(was_stopped_cleanly);
     }
   }
   disks_.finish_registration(request_);
   has_registered_ = true;
   has_pending_request_ = false;
   last_error_message_.clear();
-  handler_(RegisteredIncarnation{request_.incarnation(), reply.was_stopped_cleanly()});
+  handler_(RegisteredIncarnation{request_.incarnation(), was_stopped_cleanly});
   is_registering_ = is_requested_ || disks_.needs_registration();
   if (is_registering_) {
     step_timer_.start(kRetryDelay, [this] { open_disks(); });

@@ -32,6 +32,10 @@ class Registrar {
   void request_registration();
   /// Formats the disks that may be, and registers only if the set of disks has changed by then.
   void update_registration();
+  /// `handler` runs once, when every path has been tried and none refuses the start.
+  void set_opening_handler(Task handler) { opening_handler_ = std::move(handler); }
+  /// Rule R15: the server has begun to serve, so it is treated as a running one that registers again.
+  void record_resumption() { has_registered_ = true; }
   [[nodiscard]] bool is_registering() const { return is_registering_; }
 
  private:
@@ -53,6 +57,7 @@ class Registrar {
   ClusterView& view_;
   ArchiveUploader& uploader_;
   Handler handler_;
+  Task opening_handler_ = [] {};
   /// Tells this process's pending incarnations from those of a copy of its disks.
   std::uint64_t nonce_;
 

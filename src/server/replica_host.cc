@@ -107,6 +107,7 @@ void ReplicaHost::register_map_methods() {
   rpc_server_.register_method(kGetServerMap, [&view](const auto& request, Responder responder) {
     proto::GetMapReply reply;
     reply.set_map_update(view.get_history().encode_update(request.known_epoch()));
+    reply.set_cluster_version(encode_version(view.get_version()));
     responder.send_reply(reply);
   });
   rpc_server_.register_method(kGetServerUpdate, [&view](const auto& request, Responder responder) {

@@ -8,6 +8,8 @@
 namespace kobalt {
 namespace {
 
+/// Longer than a registration takes, which may wait for the next epoch.
+constexpr Duration kResumptionDelay = std::chrono::milliseconds(2500);
 constexpr Duration kStopTimeout = std::chrono::seconds(3);
 constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
 constexpr Duration kReleasePollInterval = std::chrono::milliseconds(1);
@@ -26,6 +28,9 @@ Server::Server(const RpcContext& context, ServerOptions options)
                     uploader_),
       registrar_(context.loop, options_, disks_, monitors_, view_, uploader_,
                  [this](const auto& registration) { handle_registration(registration); }),
+      journal_(context.loop, options_.view_file.get(), view_),
+      resumer_(context.loop, options_, disks_, monitors_, view_, journal_,
+               std::bind_front(&Server::handle_resumption, this)),
       link_prober_(context_, monitors_, options_.monitor_addresses,
                    [this](proto::LinkReport& report) {
                      report.set_server_id(options_.server_id);
@@ -39,7 +44,10 @@ Server::Server(const RpcContext& context, ServerOptions options)
 
 void Server::start_server(Callback<void> exit_callback) {
   exit_callback_ = std::move(exit_callback);
-  startup_guard_.wait_until_exclusive([this](const Result<void>& result) {
+  registrar_.set_opening_handler([this] {
+    resumer_.schedule_resumption(disks_.is_ownership_unconfirmed() ? Duration() : kResumptionDelay);
+  });
+  startup_guard_.wait_until_exclusive([this] { return resumer_.is_independent_of_monitors(); }, [this](const Result<void>& result) {
     result ? registrar_.request_registration() : exit_server(result);
   });
 }
@@ -53,6 +61,27 @@ void Server::stop_server() {
   const proto::StopServerRequest request = host_->build_stop_request();
   const bool is_recovering = host_->is_recovering();
   host_.reset();
+  if (!journal_.has_content()) {
+    report_stop(request, is_recovering);
+    return;
+  }
+  // Rule R15: a stop may be recorded without a reply, and the next process could not resume then.
+  proto::StopServerRequest probe = request;
+  probe.set_is_probe(true);
+  monitors_.call_method(
+      kStopServer, probe, kStopTimeout, [=, this](const Result<proto::Empty>& reply) {
+        reply ? report_stop(request, is_recovering) : exit_unrecorded(reply.error());
+      });
+}
+
+void Server::exit_unrecorded(const Error& error) {
+  spdlog::warn("the next start will recover, because no monitor recorded the stop: {}",
+               error.message);
+  exit_callback_({});
+}
+
+void Server::report_stop(const proto::StopServerRequest& request, bool is_recovering) {
+  journal_.record_stop();
   // Its next start must continue the recovery, so this is not recorded as a clean stop.
   if (is_recovering) {
     exit_timer_.start({}, [this, request] { release_disks(request); });
@@ -60,11 +89,7 @@ void Server::stop_server() {
   }
   monitors_.call_method(
       kStopServer, request, kStopTimeout, [this, request](const Result<proto::Empty>& reply) {
-        if (!reply) {
-          spdlog::warn("the next start will recover, because no monitor recorded the stop: {}",
-                       reply.error().message);
-        }
-        reply ? release_disks(request) : exit_callback_({});
+        reply ? release_disks(request) : exit_unrecorded(reply.error());
       });
 }
 
@@ -102,17 +127,27 @@ void Server::handle_registration(const Result<RegisteredIncarnation>& registrati
   }
   if (!registration) {
     exit_server(forward_error(registration));
-  } else if (host_) {
-    host_->follow_registration(registration->incarnation);
-  } else {
-    host_ = std::make_unique<ReplicaHost>(
-        ReplicaHost::Environment{context_, options_, disks_, registrar_, monitors_, uploader_,
-                                 view_, counters_, recorder_},
-        *registration, [this](const Error& error) { exit_server(tl::unexpected(error)); });
-    startup_guard_.release_address();
-    if (Result<void> started = host_->start_serving(); !started) {
-      exit_server(std::move(started));
-    }
+    return;
+  }
+  resumer_.cancel_resumption();
+  journal_.record_registration(disks_.get_registration());
+  host_ ? host_->follow_registration(registration->incarnation) : start_host(*registration);
+}
+
+void Server::handle_resumption(const proto::Registration& registration) {
+  registrar_.record_resumption();
+  journal_.record_registration(registration);
+  start_host({registration.incarnation(), /*was_stopped_cleanly=*/false});
+}
+
+void Server::start_host(const RegisteredIncarnation& registration) {
+  host_ = std::make_unique<ReplicaHost>(
+      ReplicaHost::Environment{context_, options_, disks_, registrar_, monitors_, uploader_, view_,
+                               counters_, recorder_},
+      registration, [this](const Error& error) { exit_server(tl::unexpected(error)); });
+  startup_guard_.release_address();
+  if (Result<void> started = host_->start_serving(); !started) {
+    exit_server(std::move(started));
   }
 }
 
@@ -133,6 +168,11 @@ void Server::handle_disk_change() {
 void Server::exit_server(Result<void> result) {
   if (std::exchange(is_exiting_, true)) {
     return;
+  }
+  resumer_.cancel_resumption();
+  // An eviction or a refusal must outlast the process. A start that fails on a path is neither.
+  if (!result && (host_ || (disks_.is_ownership_unconfirmed() && result.error().code != ErrorCode::kUnavailable))) {
+    journal_.discard_journal();
   }
   if (host_) {
     host_->stop_serving();

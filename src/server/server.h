@@ -6,6 +6,7 @@
 #include "protocol/probes/link_prober.h"
 #include "protocol/rpc/monitor_channel.h"
 #include "server/archive/commit_voter.h"
+#include "server/incarnation_resumer.h"
 #include "server/replica_host.h"
 #include "server/server_options.h"
 #include "server/startup_guard.h"
@@ -35,7 +36,12 @@ class Server {
 
  private:
   void handle_registration(const Result<RegisteredIncarnation>& registration);
+  void handle_resumption(const proto::Registration& registration);
+  void start_host(const RegisteredIncarnation& registration);
   void handle_disk_change();
+  /// Tells the monitors of the stop, and exits.
+  void report_stop(const proto::StopServerRequest& request, bool is_recovering);
+  void exit_unrecorded(const Error& error);
   void exit_server(Result<void> result);
   /// Exits, through close_disks if the monitors record a release.
   void release_disks(const proto::StopServerRequest& request);
@@ -56,6 +62,8 @@ class Server {
   ArchiveUploader uploader_;
   CommitVoter commit_voter_;
   Registrar registrar_;
+  ViewJournal journal_;
+  IncarnationResumer resumer_;
   /// On the heap, so that AddressSanitizer detects a callback that runs after its destruction.
   std::unique_ptr<ReplicaHost> host_;
   LinkProber link_prober_;

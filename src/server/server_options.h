@@ -17,6 +17,7 @@
 namespace kobalt {
 
 struct ConnectionLoop;
+class JournalFile;
 class PositionFile;
 
 inline constexpr std::size_t kMaxDiskCount = 255;
@@ -44,6 +45,8 @@ struct ServerOptions {
   /// Returns null if the machine cannot keep that disk's position across processes.
   std::function<std::shared_ptr<PositionFile>(std::uint64_t disk_id)> open_position_file =
       [](std::uint64_t /*disk_id*/) { return nullptr; };
+  /// For the ViewJournal. If it is null, every start needs the monitors.
+  std::shared_ptr<JournalFile> view_file;
   /// If true, no copy is unverified after a restart of the machine, so a dead member stalls
   /// nothing. Off because a drive that loses flushed writes then loses acknowledged ones; turn it
   /// on for drives with power-loss protection. See journal/bug-data-40-damaged-last-commit.md.

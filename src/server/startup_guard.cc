@@ -30,7 +30,8 @@ StartupGuard::StartupGuard(const RpcContext& context, const ServerOptions& optio
       disks_(disks),
       retry_timer_(context.loop) {}
 
-void StartupGuard::wait_until_exclusive(Callback<void> callback) {
+void StartupGuard::wait_until_exclusive(std::function<bool()> may_resume, Callback<void> callback) {
+  may_resume_ = std::move(may_resume);
   callback_ = std::move(callback);
   retry_timer_.start({}, [this] { bind_address(context_.loop.get_time() + kBindTimeout); });
 }
@@ -56,6 +57,7 @@ void StartupGuard::query_monitors(Duration timeout) {
   monitors_.call_method(
       kGetRegistration, request, timeout,
       lifetime_.guard([this](const Result<proto::Registration>& reply) {
+        has_found_other_machine_ |= reply && !reply->other_machine_address().empty();
         if (!reply) {
           handle_error(reply.error());
         } else if (reply->is_other_machine_live()) {
@@ -97,6 +99,9 @@ void StartupGuard::handle_error(const Error& error) {
     }));
   } else if (const Result<void> accepted = check_refusal(error); !accepted) {
     callback_(accepted);
+  } else if (!has_found_other_machine_ && may_resume_()) {
+    disks_.assume_ownership();
+    callback_({});
   } else {
     repeat_query(error.message);
   }

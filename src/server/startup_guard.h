@@ -20,7 +20,8 @@ class StartupGuard {
   /// Binds the server's address, and waits until the monitors answer that they do not hear from the
   /// server on another machine. Fails if the address cannot be bound or the monitors refuse the
   /// server, and during a wait for them, if DiskSet::validate_paths fails.
-  void wait_until_exclusive(Callback<void> callback);
+  /// If no monitor answers and `may_resume` holds, it succeeds after DiskSet::assume_ownership.
+  void wait_until_exclusive(std::function<bool()> may_resume, Callback<void> callback);
   /// Until then, connections to the address are closed at once.
   void release_address() { listener_.reset(); }
 
@@ -34,9 +35,11 @@ class StartupGuard {
   const ServerOptions& options_;
   MonitorChannel& monitors_;
   DiskSet& disks_;
+  std::function<bool()> may_resume_;
   Callback<void> callback_;
   std::unique_ptr<Listener> listener_;
   bool has_inspected_paths_ = false;
+  bool has_found_other_machine_ = false;
   /// Until then, the registered server may still be closing its disks.
   TimePoint release_deadline_{};
   std::string logged_reason_;

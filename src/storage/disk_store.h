@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -99,6 +100,9 @@ class DiskStore {
   /// Returns the number of durable commits that hold a caller's mutation. It covers every completed
   /// mutation, no crash or power loss makes it lower, and nothing else makes it higher (rule R10).
   [[nodiscard]] virtual LogPosition get_log_position() const = 0;
+  /// `observer` receives the log position now, and after each commit before any operation that
+  /// depends on it completes. It runs on the store's thread. Requires an open store.
+  virtual void set_position_observer(std::function<void(LogPosition)> observer) = 0;
   [[nodiscard]] virtual DiskUsage get_usage() const = 0;
 
   /// Rule R1, within `fragment.layer_id`: stores each block whose version is higher than the stored

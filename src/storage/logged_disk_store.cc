@@ -63,6 +63,11 @@ class LoggedDiskStore final : public DiskStore {
     return store_ ? state_->log_position : 0;
   }
 
+  void set_position_observer(std::function<void(LogPosition)> observer) override {
+    observer(state_->log_position);
+    state_->position_observer = std::move(observer);
+  }
+
   [[nodiscard]] LogPosition get_dropped_position() const override {
     return store_ ? state_->dropped_position : 0;
   }

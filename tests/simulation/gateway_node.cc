@@ -43,6 +43,8 @@ GatewayNode::GatewayNode(Environment& environment, std::string host, std::string
 void GatewayNode::delete_runtime_directory() {
   identity_.set_lock_id(get_environment().scheduler.get_random().generate_uint64());
   saved_exports_.clear();
+  checkpoints_.clear();
+  server_addresses_.Clear();
   is_duplicate_ = false;
   directory_creation_time_ = next_pid_;
 }
@@ -119,6 +121,33 @@ std::vector<proto::LocalExport> GatewayNode::list_snapshot_exports() const {
     }
   }
   return states;
+}
+
+std::vector<ExportKey> GatewayNode::list_checkpoints() const {
+  std::vector<ExportKey> keys;
+  keys.reserve(checkpoints_.size());
+  for (const auto& [key, checkpoint] : checkpoints_) {
+    keys.push_back(key);
+  }
+  return keys;
+}
+
+std::optional<proto::ExportCheckpoint> GatewayNode::load_checkpoint(const ExportKey& key) const {
+  return checkpoints_.contains(key) ? std::optional(checkpoints_.at(key)) : std::nullopt;
+}
+
+Result<void> GatewayNode::save_checkpoint(const ExportKey& key,
+                                          const proto::ExportCheckpoint& checkpoint) {
+  checkpoints_[key] = checkpoint;
+  return {};
+}
+
+void GatewayNode::remove_checkpoint(const ExportKey& key) { checkpoints_.erase(key); }
+
+proto::ServerAddresses GatewayNode::load_server_addresses() const { return server_addresses_; }
+
+void GatewayNode::save_server_addresses(const proto::ServerAddresses& addresses) {
+  server_addresses_ = addresses;
 }
 
 std::uint64_t GatewayNode::generate_secret() { return get_loop().generate_random() | 1U; }

@@ -52,6 +52,14 @@ class GatewayNode final : public Node, private GatewayHost, private ExportServer
   Result<void> save_export(const proto::LocalExport& state) override;
   void remove_export(const proto::LocalExport& state) override;
   [[nodiscard]] std::vector<proto::LocalExport> list_snapshot_exports() const override;
+  [[nodiscard]] std::vector<ExportKey> list_checkpoints() const override;
+  [[nodiscard]] std::optional<proto::ExportCheckpoint> load_checkpoint(
+      const ExportKey& key) const override;
+  Result<void> save_checkpoint(const ExportKey& key,
+                               const proto::ExportCheckpoint& checkpoint) override;
+  void remove_checkpoint(const ExportKey& key) override;
+  [[nodiscard]] proto::ServerAddresses load_server_addresses() const override;
+  void save_server_addresses(const proto::ServerAddresses& addresses) override;
   [[nodiscard]] bool is_duplicate() const override { return is_duplicate_; }
   void mark_duplicate() override { is_duplicate_ = true; }
   std::uint64_t generate_secret() override;
@@ -62,6 +70,8 @@ class GatewayNode final : public Node, private GatewayHost, private ExportServer
 
   proto::GatewayIdentity identity_;
   std::map<ExportKey, proto::LocalExport> saved_exports_;
+  std::map<ExportKey, proto::ExportCheckpoint> checkpoints_;
+  proto::ServerAddresses server_addresses_;
   bool is_duplicate_ = false;
   /// A pid is also its process's start time.
   std::uint32_t next_pid_ = 1;

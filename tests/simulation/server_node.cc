@@ -10,6 +10,37 @@
 #include "simulation/violation.h"
 
 namespace kobalt {
+namespace {
+
+class MemoryJournalFile final : public JournalFile {
+ public:
+  /// `content` outlives this object.
+  explicit MemoryJournalFile(std::string& content) : content_(content) {}
+
+  [[nodiscard]] std::string read_content() const override { return content_; }
+  Result<void> append_content(std::string_view bytes) override {
+    content_ += bytes;
+    return {};
+  }
+  Result<void> append_replacement(std::string_view bytes) override {
+    replacement_ += bytes;
+    return {};
+  }
+  Result<void> commit_replacement() override {
+    content_ = std::exchange(replacement_, {});
+    return {};
+  }
+  void remove_content() override {
+    content_.clear();
+    replacement_.clear();
+  }
+
+ private:
+  std::string& content_;
+  std::string replacement_;
+};
+
+}  // namespace
 
 ServerNode::ServerNode(Environment& environment, ServerId server_id, bool is_clone)
     : Node(environment, fmt::format("{}-{}", is_clone ? "clone" : "server", server_id)),
@@ -84,6 +115,7 @@ void ServerNode::start_components(const RpcContext& context) {
     options.open_position_file = [this](std::uint64_t disk_id) {
       return position_files_.try_emplace(disk_id, std::make_shared<PositionFile>()).first->second;
     };
+    options.view_file = std::make_shared<MemoryJournalFile>(saved_view_);
   }
   // The other servers run as with --threads 1.
   if (server_id_ % 3 != 0) {
@@ -104,6 +136,7 @@ void ServerNode::destroy_components() {
 
 void ServerNode::drop_volatile_caches() {
   position_files_.clear();
+  saved_view_.clear();
   for (SimulatedDisk& disk : disks_) {
     disk.lose_power();
   }

@@ -66,6 +66,7 @@ class ServerNode final : public Node {
   std::size_t rename_count_ = 0;
   /// By disk id. They last until the power is cut.
   std::map<std::uint64_t, std::shared_ptr<PositionFile>> position_files_;
+  std::string saved_view_;
   /// By disk path.
   std::map<std::string, SimulatedRemoteLoop> disk_loops_;
   std::unique_ptr<Server> server_;

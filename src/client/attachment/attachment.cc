@@ -11,7 +11,14 @@ namespace kobalt {
 Attachment::Attachment(AttachmentContext& context, const proto::VolumeInfo& volume,
                        AttachmentGrant grant)
     : context_(context),
-      state_{volume.name(), volume.volume_id(), volume.generation(), grant.first_epoch},
+      state_{.name = volume.name(),
+             .volume_id = volume.volume_id(),
+             .generation = volume.generation(),
+             .first_epoch = grant.first_epoch,
+             .min_epoch = grant.min_epoch,
+             .base_sequence = is_mutated("r14_reuse_sequences")
+                                  ? 0
+                                  : std::uint64_t{grant.restart_count} << kProcessSequenceBits},
       uses_origin_(!volume.origins().empty()),
       has_unfenced_server_(grant.has_unfenced_server && !grant.is_clean),
       chunks_(context.servers.get_cluster(), state_,
@@ -21,10 +28,16 @@ Attachment::Attachment(AttachmentContext& context, const proto::VolumeInfo& volu
       sweep_(driver_, context.last_sweep_time, [this] { handle_sweep_completion(); }),
       barrier_(driver_.get_loop(), context.servers.get_monitors(), context.leases,
                {state_.volume_id, state_.generation}, state_.layers, volume.group_attempt_id()) {
+  KOBALT_CHECK(grant.restart_count <= kMaxRestartCount);
+  checkpoint_->set_restart_count(grant.restart_count);
   barrier_.apply_settings(volume);
   apply_settings(volume);
   if (!state_.is_read_only()) {
     context_.leases.add_holder({state_.volume_id, state_.generation}, *this);
+  }
+  // Rule R10: the positions that an earlier process saw are lost, so a successor verifies no disk.
+  if (!state_.is_read_only() &&
+      (grant.restart_count == 0 || is_mutated("r14_successor_verifies_disks"))) {
     context_.servers.get_cluster().get_ledger()->add_attachment(state_.volume_id,
                                                                 state_.generation);
   }
@@ -55,8 +68,35 @@ bool Attachment::raise_min_epoch(Epoch epoch) {
     return false;
   }
   state_.min_epoch = epoch;
+  save_checkpoint();
   router_.send_batches(/*includes_empty=*/true);
   return true;
+}
+
+void Attachment::set_checkpoint_handler(CheckpointHandler handler) {
+  checkpoint_handler_ = std::move(handler);
+  save_checkpoint();
+}
+
+void Attachment::save_checkpoint() {
+  if (!has_checkpoint()) {
+    return;
+  }
+  checkpoint_->set_first_epoch(state_.first_epoch);
+  checkpoint_->set_min_epoch(state_.min_epoch);
+  checkpoint_->set_has_unfenced_server(has_unfenced_server_);
+  // The origins may be deleted once a renewal has reported the end of the flatten.
+  if (!uses_origin_) {
+    checkpoint_->mutable_volume()->clear_origins();
+  }
+  checkpoint_handler_(&*checkpoint_);
+}
+
+void Attachment::discard_checkpoint() {
+  if (has_checkpoint()) {
+    checkpoint_handler_(nullptr);
+  }
+  checkpoint_.reset();
 }
 
 void Attachment::call_when_writable(Task task) {
@@ -72,6 +112,7 @@ void Attachment::check_writable() {
 
 void Attachment::handle_sweep_completion() {
   if (std::exchange(has_unfenced_server_, false)) {
+    save_checkpoint();
     barrier_.apply_settings(*std::exchange(deferred_settings_, std::nullopt));
   }
   if (has_pending_snapshot_) {
@@ -82,6 +123,7 @@ void Attachment::handle_sweep_completion() {
 
 void Attachment::report_flattened() {
   uses_origin_ = false;
+  save_checkpoint();
   context_.leases.renew_early();
 }
 
@@ -100,6 +142,10 @@ void Attachment::apply_settings(const proto::VolumeInfo& volume) {
       volume.size_bytes() > deferred_settings_->size_bytes()) {
     sweep_.set_snapshot_pending(true);
     return;
+  }
+  if (checkpoint_ && !(checkpoint_->has_volume() && is_mutated("r14_keep_first_settings"))) {
+    *checkpoint_->mutable_volume() = volume;
+    save_checkpoint();
   }
   if (has_unfenced_server_) {
     deferred_settings_ = volume;
@@ -150,6 +196,7 @@ void Attachment::fence_without_warning() {
   if (std::exchange(state_.is_fenced, true)) {
     return;
   }
+  discard_checkpoint();
   is_fenced_without_lease_ = !state_.has_lease(get_loop().get_time());
   if (fence_handler_) {
     fence_handler_();

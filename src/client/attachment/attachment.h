@@ -3,13 +3,14 @@
 #include <string>
 #include <vector>
 
+#include "client/attachment/checkpoint.h"
 #include "client/attachment/chunk_router.h"
 #include "client/attachment/lease_renewer.h"
 #include "client/attachment/operation_driver.h"
 #include "client/attachment/snapshot_barrier.h"
 #include "client/attachment/sweep.h"
 #include "client/meter/client_meter.h"
-#include "protocol/messages/volume.pb.h"
+#include "protocol/messages/checkpoint.pb.h"
 
 namespace kobalt {
 
@@ -40,6 +41,9 @@ struct AttachmentGrant {
   Epoch first_epoch = 0;
   /// An earlier attachment can still write to a chunk that is not reconciled.
   bool has_unfenced_server = false;
+  /// Both come from an AttachmentCheckpoint.
+  std::uint32_t restart_count = 0;
+  Epoch min_epoch = 0;
 };
 
 /// One generation of one volume, or one snapshot. It owns the state, the driver and the sweep, and
@@ -70,6 +74,11 @@ class Attachment final : private LeaseHolder, private OperationDriver::Listener 
   void call_when_writable(Task task);
   /// `handler` runs when the attachment is fenced. It must not destroy the attachment.
   void set_fence_handler(Task handler) { fence_handler_ = std::move(handler); }
+  /// Passes the present checkpoint to `handler`, and then each change before it takes effect.
+  void set_checkpoint_handler(CheckpointHandler handler);
+  [[nodiscard]] bool has_checkpoint() const { return checkpoint_ && checkpoint_handler_; }
+  /// Erases the checkpoint permanently, so that no successor continues this generation.
+  void discard_checkpoint();
   /// Reports that the volume holds every block of its origins, and no longer reads them.
   void report_flattened();
   /// Asks the monitors to end the flatten, unless the settings change first.
@@ -92,6 +101,7 @@ class Attachment final : private LeaseHolder, private OperationDriver::Listener 
   }
   void handle_sweep_completion();
   void check_writable();
+  void save_checkpoint();
   [[nodiscard]] bool are_lower_layers_settled() const;
 
   AttachmentContext& context_;
@@ -109,6 +119,8 @@ class Attachment final : private LeaseHolder, private OperationDriver::Listener 
   Task writable_task_;
   SettingsHandler settings_handler_;
   Task fence_handler_;
+  std::optional<proto::AttachmentCheckpoint> checkpoint_{std::in_place};
+  CheckpointHandler checkpoint_handler_;
   ChunkStates chunks_;
   OperationDriver driver_;
   ChunkRouter router_;

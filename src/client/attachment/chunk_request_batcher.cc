@@ -27,6 +27,7 @@ proto::ClientHeader build_client_header(const AttachmentState& attachment, Epoch
   header.set_epoch(epoch);
   header.set_volume_id(attachment.volume_id);
   header.set_generation(attachment.generation);
+  header.set_base_sequence(attachment.base_sequence);
   return header;
 }
 

@@ -44,15 +44,20 @@ Result<void> ServerPool::apply_map_update(std::string_view update) {
 
 void ServerPool::handle_map_change() {
   cluster_.update_sites();
+  bool has_new_address = false;
   for (const auto& [server_id, entry] : get_map().servers) {
     if (server_id >= servers_.size()) {
       servers_.resize(server_id + 1);
       addresses_.resize(server_id + 1);
     }
+    has_new_address |= addresses_[server_id] != entry.address;
     addresses_[server_id] = entry.address;
     if (servers_[server_id]) {
       servers_[server_id]->set_address(entry.address);
     }
+  }
+  if (has_new_address && address_handler_) {
+    address_handler_();
   }
   map_change_handler_();
 }

@@ -34,6 +34,9 @@ class ServerPool final : private MapListener {
   /// Indexed by server id, and null for a server that has not been used.
   [[nodiscard]] const auto& get_connections() const { return servers_; }
 
+  /// `handler` runs after each change of the map that adds or changes a server's address.
+  void set_address_handler(Task handler) { address_handler_ = std::move(handler); }
+
   Result<void> apply_map_update(std::string_view update);
   /// Looks for a newer map, at a bounded rate.
   void poll_map();
@@ -55,6 +58,7 @@ class ServerPool final : private MapListener {
 
   RpcContext rpc_context_;
   Task map_change_handler_;
+  Task address_handler_;
   ClusterModel cluster_;
   MapFetchPolicy fetch_policy_;
   std::uint32_t poll_index_ = 0;

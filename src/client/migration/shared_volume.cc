@@ -97,6 +97,29 @@ void SharedVolume::set_attach_paused(bool is_paused) {
   schedule_step();
 }
 
+void SharedVolume::set_checkpoint_handler(const CheckpointHandler& handler) {
+  checkpoint_handler_ = handler;
+  if (attachment_) {
+    attachment_->set_checkpoint_handler(handler);
+  }
+}
+
+void SharedVolume::continue_attachment(const proto::AttachmentCheckpoint& checkpoint) {
+  const proto::VolumeInfo& saved = checkpoint.volume();
+  if (state_ != State::kStandby || !is_attach_paused_ || final_error_ ||
+      saved.generation() != volume_.generation() || saved.size_bytes() != size_bytes_) {
+    return;
+  }
+  state_ = State::kAttaching;
+  attacher_.continue_attachment(checkpoint, lifetime_.guard([this](Result<Attached> attached) {
+    const TimePoint contact_time = contact_time_;
+    adopt_attachment(std::move(attached->volume), attached->info);
+    contact_time_ = contact_time;
+    is_continued_ = true;
+    schedule_step();
+  }));
+}
+
 void SharedVolume::drain_replication(Callback<void> callback) {
   submit_operation({Kind::kDrain, 0, 0, {}, std::move(callback)});
 }
@@ -158,7 +181,7 @@ void SharedVolume::run_step() {
     attacher_.get_meter().record_refusals(is_fenced() ? operations_.get_waiting_count() : 0);
     operations_.fail_waiting_operations(*final_error_);
   }
-  if ((is_shared() || !attachment_ || !is_writer() || is_fence_unresolved()) && !is_fenced() &&
+  if ((is_shared() || !attachment_ || !is_writer() || is_fence_unresolved() || is_continued_) && !is_fenced() &&
       state_ != State::kDetached && !watch_ && !watch_retry_timer_.is_pending()) {
     send_watch();
   }
@@ -204,8 +227,10 @@ bool SharedVolume::should_hand_over() const {
   if (liveness_timer_.is_pending() && now < liveness_deadline_) {
     return false;
   }
-  // A write needs a new attachment unless this client is the writer.
+  // A write needs a new attachment unless this client is the writer. A continued one is replaced
+  // because it can verify no disk (rule R10).
   return ((operations_.has_waiting_writes() && !is_writer()) ||
+          (is_continued_ && !is_attach_paused_) ||
           (volume_.is_handover_requested() && !hold_timer_.is_pending())) &&
          now - contact_time_ < kMaxContactAge && !operations_.has_stalled_writes();
 }
@@ -334,6 +359,7 @@ void SharedVolume::adopt_attachment(std::unique_ptr<AttachedVolume> attachment,
   attachment_ = std::move(attachment);
   attachment_->set_settings_handler(std::bind_front(&SharedVolume::apply_settings, this));
   attachment_->set_fence_handler([this] { schedule_step(); });
+  attachment_->set_checkpoint_handler(checkpoint_handler_);
   volume_ = volume;
   contact_time_ = attacher_.get_loop().get_time();
   if (is_shared()) {
@@ -366,6 +392,7 @@ void SharedVolume::drop_attachment() {
   state_ = State::kStandby;
   operations_.interrupt_operations();
   attachment_.reset();
+  is_continued_ = false;
 }
 
 bool SharedVolume::is_finishing_writes() const {
@@ -456,7 +483,8 @@ void SharedVolume::handle_watch_reply(Result<proto::WatchVolumeReply> reply) {
   }
   schedule_step();
   const std::string& name = attacher_.get_holder_name();
-  const bool is_replaced_under_own_name = reply && is_fence_unresolved() &&
+  // The predecessor may have ended before it saved the checkpoint of a later generation.
+  const bool is_replaced_under_own_name = reply && is_fence_unresolved() && !is_continued_ &&
                                           reply->volume().holder() == name &&
                                           reply->volume().is_attached();
   if (!reply || is_replaced_under_own_name ||

@@ -52,6 +52,8 @@ class SharedVolume final : public Volume {
   void submit_cancellable(CancellationCheck&& is_cancelled, LivenessCheck&& is_alive,
                           absl::FunctionRef<void()> submit) override;
   void set_attach_paused(bool is_paused) override;
+  void set_checkpoint_handler(const CheckpointHandler& handler) override;
+  void continue_attachment(const proto::AttachmentCheckpoint& checkpoint) override;
   void drain_replication(Callback<void> callback) override;
   void detach_volume(Callback<void> callback) override;
   void suspend_volume(Callback<void> callback) override;
@@ -131,6 +133,9 @@ class SharedVolume final : public Volume {
   CancellationCheck cancellation_check_;
   LivenessCheck liveness_check_;
   std::unique_ptr<AttachedVolume> attachment_;
+  CheckpointHandler checkpoint_handler_;
+  /// `attachment_` continues an earlier process's generation.
+  bool is_continued_ = false;
 
   /// Present while a watch is running. Resetting it discards the reply.
   std::optional<Lifetime> watch_;

@@ -29,6 +29,8 @@ struct AttachmentState {
   bool is_fenced = false;
   /// Rule R13: a quorum of an earlier epoch may consist of copies that were given up.
   Epoch min_epoch = 0;
+  /// Rule R14: above every sequence that an earlier process has used in this generation.
+  std::uint64_t base_sequence = 0;
 
   [[nodiscard]] bool is_read_only() const { return generation == 0; }
 

@@ -21,7 +21,8 @@ struct ChunkStates {
         attachment(attachment_state),
         reconciled(unreconciled_count),
         current_replicas(cluster, attachment.volume_id),
-        load(cluster.get_tuning()) {}
+        load(cluster.get_tuning()),
+        last_sequence(attachment_state.base_sequence) {}
 
   /// Has no member while the map is older than the attachment.
   [[nodiscard]] ReplicaSet locate_chunk(ChunkIndex chunk_index) const {
@@ -60,7 +61,7 @@ struct ChunkStates {
   PendingWrites pending_writes;
   CurrentReplicas current_replicas;
   VolumeLoad load;
-  std::uint64_t last_sequence = 0;
+  std::uint64_t last_sequence;
   std::optional<std::uint64_t> last_seal_sequence;
 };
 

@@ -12,6 +12,7 @@ constexpr Duration kDetachDrainTimeout = std::chrono::milliseconds(100);
 constexpr Duration kHandOverDrainTimeout = std::chrono::milliseconds(10);
 constexpr Duration kDetachSweepTimeout = std::chrono::seconds(2);
 constexpr Duration kDetachFlattenTimeout = std::chrono::seconds(2);
+constexpr Duration kDetachProbeTimeout = std::chrono::seconds(3);
 constexpr Duration kDetachTimeout = std::chrono::seconds(10);
 
 }  // namespace
@@ -317,11 +318,34 @@ void AttachedVolume::sweep_before_detach() {
   // Otherwise a guest is waiting, and the next attachment can reconcile the chunks.
   attachment_.get_sweep().finish_sweep(
       detach_kind_ == DetachKind::kFinal ? kDetachSweepTimeout : Duration(),
-      lifetime_.guard([this] { release_attachment(); }));
+      lifetime_.guard([this] { probe_before_detach(); }));
+}
+
+// Rule R14: a detach may take effect without a reply, and no successor could continue after it.
+void AttachedVolume::probe_before_detach() {
+  if (detach_kind_ != DetachKind::kSuspension || !attachment_.has_checkpoint()) {
+    release_attachment();
+    return;
+  }
+  proto::DetachVolumeRequest request;
+  request.set_volume_id(attachment_.get_state().volume_id);
+  request.set_probed_generation(get_generation());
+  context_.servers.get_monitors().call_method(
+      kDetachVolume, request, kDetachProbeTimeout,
+      lifetime_.guard([this](const Result<proto::Empty>& reply) {
+        if (reply || reply.error().code == ErrorCode::kNotFound) {
+          release_attachment();
+        } else {
+          std::exchange(detach_callback_, nullptr)(forward_error(reply));
+        }
+      }));
 }
 
 void AttachedVolume::release_attachment() {
   attachment_.stop_renewals();
+  if (!is_mutated("r14_keep_checkpoint_at_detach")) {
+    attachment_.discard_checkpoint();
+  }
   proto::DetachVolumeRequest request;
   request.set_volume_id(attachment_.get_state().volume_id);
   request.set_generation(get_generation());

@@ -48,6 +48,9 @@ class AttachedVolume final : public Volume {
                               Callback<void> callback) override;
   void get_allocation(std::uint64_t offset_bytes, std::uint64_t size_bytes,
                       Callback<std::vector<AllocationExtent>> callback) override;
+  void set_checkpoint_handler(const CheckpointHandler& handler) override {
+    attachment_.set_checkpoint_handler(handler);
+  }
   void drain_replication(Callback<void> callback) override;
   void detach_volume(Callback<void> callback) override;
   void suspend_volume(Callback<void> callback) override;
@@ -98,6 +101,7 @@ class AttachedVolume final : public Volume {
   void stop_before_detach();
   void drain_before_detach();
   void sweep_before_detach();
+  void probe_before_detach();
   void release_attachment();
   [[nodiscard]] const std::string& get_name() const { return attachment_.get_state().name; }
 

@@ -48,6 +48,20 @@ void Attacher::send_request(proto::AttachVolumeRequest request, Callback<Attache
       });
 }
 
+void Attacher::continue_attachment(const proto::AttachmentCheckpoint& checkpoint,
+                                   Callback<Attached> callback) {
+  const bool is_snapshot = checkpoint.volume().generation() == 0;
+  KOBALT_CHECK(!context_.servers.get_map().rows.empty() &&
+               (is_snapshot || checkpoint.restart_count() > 0));
+  start_attachment(checkpoint.volume(),
+                   {.is_clean = is_snapshot || is_mutated("r14_continue_as_clean"),
+                    .first_epoch = checkpoint.first_epoch(),
+                    .has_unfenced_server = checkpoint.has_unfenced_server(),
+                    .restart_count = checkpoint.restart_count(),
+                    .min_epoch = checkpoint.min_epoch()},
+                   std::move(callback));
+}
+
 void Attacher::start_attachment(const proto::VolumeInfo& info, AttachmentGrant grant,
                                 Callback<Attached> callback) {
   auto volume = std::make_unique<AttachedVolume>(context_, info, grant);

@@ -29,6 +29,11 @@ class Attacher {
   /// Fails with kConflict if a handover is deferred.
   void attach_volume(proto::AttachVolumeRequest request, Callback<Attached> callback);
 
+  /// Rule R14: continues the attachment of `checkpoint` without the monitors. Requires a map. For a
+  /// snapshot, it completes inside the call.
+  void continue_attachment(const proto::AttachmentCheckpoint& checkpoint,
+                           Callback<Attached> callback);
+
   [[nodiscard]] proto::SharingRequest build_sharing_request(const std::string& name) const;
   [[nodiscard]] const std::string& get_holder_name() const { return holder_name_; }
   [[nodiscard]] EventLoop& get_loop() const;

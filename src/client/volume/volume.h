@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/result.h"
 #include "base/types.h"
+#include "client/attachment/checkpoint.h"
 
 namespace kobalt {
 
@@ -105,6 +106,12 @@ class Volume {
 
   /// While paused, a volume without an attachment requests none, and its operations wait.
   virtual void set_attach_paused(bool /*is_paused*/) {}
+
+  /// Rule R14: `handler` receives the checkpoint of the present attachment, and of each later one.
+  virtual void set_checkpoint_handler(const CheckpointHandler& /*handler*/) {}
+  /// While paused, continues the attachment of an ended process until the pause ends, unless it is
+  /// known to be outdated. The client has a map, and `checkpoint` is saved with its restart count.
+  virtual void continue_attachment(const proto::AttachmentCheckpoint& /*checkpoint*/) {}
 
   /// Completes when the writes completed so far have reached, or were skipped on, every replica.
   virtual void drain_replication(Callback<void> callback) = 0;

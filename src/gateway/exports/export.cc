@@ -34,7 +34,28 @@ void Export::update_state(proto::LocalExport state) {
   state_ = std::move(state);
 }
 
+void Export::start_checkpoints(std::uint64_t lock_id) {
+  volume_->set_checkpoint_handler([this, lock_id](const proto::AttachmentCheckpoint* attachment) {
+    const ExportKey key = get_export_key(state_);
+    if (attachment == nullptr) {
+      host_.remove_checkpoint(key);
+      return;
+    }
+    proto::ExportCheckpoint checkpoint;
+    checkpoint.set_lock_id(lock_id);
+    checkpoint.set_session_id(state_.record().session_id());
+    *checkpoint.mutable_attachment() = *attachment;
+    if (const Result<void> saved = host_.save_checkpoint(key, checkpoint); !saved) {
+      spdlog::warn("volume {}: a restart will need the monitors: {}", state_.name(),
+                   saved.error().message);
+    }
+  });
+}
+
 proto::ClientReport Export::stop_serving() {
+  // A successor must not admit a client that the report omits.
+  volume_->set_checkpoint_handler(nullptr);
+  host_.remove_checkpoint(get_export_key(state_));
   is_stopped_ = true;
   server_->stop_serving();
   return ledger_.build_report();

@@ -31,8 +31,11 @@ class Export final : private ClientGate {
   /// Takes all but the clients from `state`, which is of the same session.
   void update_state(proto::LocalExport state);
 
+  /// Saves the volume's checkpoints, for a successor with `lock_id`, until stop_serving.
+  void start_checkpoints(std::uint64_t lock_id);
+
   /// A provisional export accepts connections before the monitors have opened it. Its requests
-  /// wait.
+  /// wait, unless it continues a checkpoint.
   void set_provisional(bool is_provisional) {
     is_provisional_ = is_provisional;
     volume_->set_attach_paused(is_provisional);

@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kTcpRetryDelay = std::chrono::milliseconds(500);
 /// Opening an export takes longer if the monitors lack a commit quorum.
 constexpr Duration kProvisionalExportDelay = std::chrono::milliseconds(250);
+/// Spares a continuation, and the handover after it, if the monitors are merely busy.
+constexpr Duration kContinuationDelay = std::chrono::seconds(1);
+constexpr Duration kMapPollInterval = std::chrono::milliseconds(20);
 
 ClientOptions add_identity(ClientOptions client_options, const GatewayOptions& options) {
   client_options.monitor_addresses = options.monitor_addresses;
@@ -56,7 +59,10 @@ ExportTable::ExportTable(const RpcContext& context, GatewayOptions options,
       servers_(servers),
       client_(context, add_identity(std::move(client_options), options_)),
       monitors_(context, options_.monitor_addresses),
-      tcp_retry_timer_(context.loop) {}
+      tcp_retry_timer_(context.loop),
+      continuation_timer_(context.loop) {
+  client_.set_address_handler(std::bind_front(&GatewayHost::save_server_addresses, &host_));
+}
 
 void ExportTable::attach_export(const proto::VolumeInfo& target,
                                 const proto::AttachExportRequest& request,
@@ -195,14 +201,91 @@ std::unique_ptr<Timer> ExportTable::schedule_provisional_export(const Attach& at
     return nullptr;
   }
   auto timer = std::make_unique<Timer>(context_.loop);
-  timer->start(kProvisionalExportDelay,
-               [this, resume = Attach{attach.key, attach.target, attach.request},
-                state = *attach.resumed]() mutable {
-                 if (serve_export(resume, std::move(state), true)) {
-                   exports_.at(resume.key)->set_provisional(true);
-                 }
-               });
+  timer->start(kProvisionalExportDelay, [this, target = attach.target, state = *attach.resumed] {
+    std::ignore = serve_provisionally(target, state, kContinuationDelay);
+  });
   return timer;
+}
+
+Result<void> ExportTable::serve_provisionally(const proto::VolumeInfo& target,
+                                              proto::LocalExport state,
+                                              Duration continuation_delay) {
+  Attach resume{.key = get_export_key(target), .target = target};
+  resume.request.set_mode(proto::ATTACH_RESUME);
+  resume.resumed = state;
+  return serve_export(resume, std::move(state), true).map([&](const auto& /*info*/) {
+    exports_.at(resume.key)->set_provisional(true);
+    uncontinued_keys_.insert(resume.key);
+    if (!continuation_timer_.is_pending()) {
+      continuation_timer_.start(continuation_delay, [this] { continue_attachments(); });
+    }
+  });
+}
+
+Result<void> ExportTable::serve_checkpoint(const ExportKey& key) {
+  if (has_export(key)) {
+    return {};
+  }
+  std::optional<proto::LocalExport> state = host_.load_export(key);
+  const auto checkpoint = state ? load_checkpoint(*state) : std::nullopt;
+  if (!checkpoint) {
+    return make_error(ErrorCode::kNotFound, "volume_id={} has no valid checkpoint", key.volume_id);
+  }
+  const proto::VolumeInfo& target = checkpoint->attachment().volume();
+  if (!key.snapshot_layer) {
+    return serve_provisionally(target, std::move(*state), {});
+  }
+  if (!client_.poll_server_map(host_.load_server_addresses())) {
+    return make_error(ErrorCode::kUnavailable, "no server has supplied the map yet");
+  }
+  Attach resume{.key = key, .target = target};
+  resume.request.set_mode(proto::ATTACH_RESUME);
+  resume.resumed = state;
+  resume.volume = client_.continue_snapshot(checkpoint->attachment());
+  return serve_export(resume, std::move(*state), false).map([](const auto& /*info*/) {});
+}
+
+std::optional<proto::ExportCheckpoint> ExportTable::load_checkpoint(
+    const proto::LocalExport& state) const {
+  std::optional<proto::ExportCheckpoint> checkpoint = host_.load_checkpoint(get_export_key(state));
+  const bool is_valid = checkpoint && checkpoint->lock_id() == options_.identity.lock_id() &&
+                        checkpoint->session_id() == state.record().session_id() &&
+                        checkpoint->attachment().restart_count() < kMaxRestartCount;
+  return is_valid ? checkpoint : std::nullopt;
+}
+
+void ExportTable::continue_attachments() {
+  std::erase_if(uncontinued_keys_, [this](const ExportKey& key) {
+    return !has_provisional_export(key) || find_serving_export(key) == nullptr;
+  });
+  if (!uncontinued_keys_.empty() && !client_.poll_server_map(host_.load_server_addresses())) {
+    continuation_timer_.start(kMapPollInterval, [this] { continue_attachments(); });
+    return;
+  }
+  for (const ExportKey& key : std::exchange(uncontinued_keys_, {})) {
+    const Export& entry = *exports_.at(key);
+    std::optional<proto::ExportCheckpoint> checkpoint = load_checkpoint(entry.get_state());
+    if (!checkpoint) {
+      continue;
+    }
+    proto::AttachmentCheckpoint& attachment = *checkpoint->mutable_attachment();
+    attachment.set_restart_count(attachment.restart_count() + 1);
+    if (host_.save_checkpoint(key, *checkpoint)) {
+      spdlog::info("volume {}: continuing generation={} without the monitors, restart_count={}",
+                   entry.get_state().name(), attachment.volume().generation(),
+                   attachment.restart_count());
+      entry.get_volume().continue_attachment(attachment);
+    }
+  }
+}
+
+void ExportTable::drop_unconfirmed_export(const ExportKey& key) {
+  if (has_provisional_export(key) && !is_suspended_) {
+    exports_.erase(key);
+  }
+  if (!has_export(key)) {
+    host_.remove_checkpoint(key);
+  }
 }
 
 void ExportTable::open_snapshot_export(Attach attach) {
@@ -277,6 +360,7 @@ Result<proto::ExportInfo> ExportTable::serve_export(Attach& attach, proto::Local
     }
     return forward_error(started);
   }
+  entry->start_checkpoints(options_.identity.lock_id());
   spdlog::info("volume {}: serving", attach.target.name());
   if (const Result<void> listening = entry->update_tcp_listener(); !listening) {
     if (attach.request.mode() != proto::ATTACH_RESUME) {

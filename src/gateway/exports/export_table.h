@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "client/client.h"
@@ -25,6 +26,13 @@ class ExportTable {
   /// nothing else. Connections stay open unless a new session begins.
   void attach_export(const proto::VolumeInfo& target, const proto::AttachExportRequest& request,
                      Callback<proto::ExportInfo> callback);
+
+  /// Rule R14: serves an export from its checkpoint, without the monitors, unless it exists. That of
+  /// a volume is provisional. Fails with kUnavailable while a snapshot waits for a server's map, and
+  /// with kNotFound if there is no valid checkpoint.
+  Result<void> serve_checkpoint(const ExportKey& key);
+  /// Removes the export if it is provisional, and the checkpoint unless the export remains.
+  void drop_unconfirmed_export(const ExportKey& key);
 
   /// Stops serving an export of this table and detaches it. May be called again after a failure.
   void detach_export(const ExportKey& key, Callback<void> callback);
@@ -82,6 +90,13 @@ class ExportTable {
   void open_volume_export(Attach attach);
   /// Serves the saved state of `attach` provisionally, unless the result is destroyed first.
   [[nodiscard]] std::unique_ptr<Timer> schedule_provisional_export(const Attach& attach);
+  Result<void> serve_provisionally(const proto::VolumeInfo& target, proto::LocalExport state,
+                                   Duration continuation_delay);
+  /// Returns nothing unless this gateway's predecessor saved it together with `state`.
+  [[nodiscard]] std::optional<proto::ExportCheckpoint> load_checkpoint(
+      const proto::LocalExport& state) const;
+  /// Lets the provisional exports of `uncontinued_keys_` continue their checkpoints.
+  void continue_attachments();
   void open_snapshot_export(Attach attach);
   Result<proto::ExportInfo> serve_export(Attach& attach, proto::LocalExport state, bool was_opened);
   /// Passes on a result of serve_export once clients can open the address.
@@ -102,7 +117,9 @@ class ExportTable {
   MonitorChannel monitors_;
   std::map<ExportKey, std::unique_ptr<Export>> exports_;
   bool is_suspended_ = false;
+  std::set<ExportKey> uncontinued_keys_;
   Timer tcp_retry_timer_;
+  Timer continuation_timer_;
 };
 
 }  // namespace kobalt

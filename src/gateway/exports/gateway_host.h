@@ -27,6 +27,19 @@ class GatewayHost {
   virtual void remove_export(const proto::LocalExport& state) = 0;
   [[nodiscard]] virtual std::vector<proto::LocalExport> list_snapshot_exports() const = 0;
 
+  // Rule R14.
+
+  [[nodiscard]] virtual std::vector<ExportKey> list_checkpoints() const = 0;
+  [[nodiscard]] virtual std::optional<proto::ExportCheckpoint> load_checkpoint(
+      const ExportKey& key) const = 0;
+  /// Atomic. After a failure the export has no checkpoint.
+  virtual Result<void> save_checkpoint(const ExportKey& key,
+                                       const proto::ExportCheckpoint& checkpoint) = 0;
+  virtual void remove_checkpoint(const ExportKey& key) = 0;
+  [[nodiscard]] virtual proto::ServerAddresses load_server_addresses() const = 0;
+  /// Thread-safe. Keeps those of the highest epoch that this process has passed.
+  virtual void save_server_addresses(const proto::ServerAddresses& addresses) = 0;
+
   /// See OpenExportRequest.is_duplicate.
   [[nodiscard]] virtual bool is_duplicate() const = 0;
   virtual void mark_duplicate() = 0;

@@ -22,12 +22,15 @@ namespace {
 
 constexpr const char* kVolumeExtension = ".volume";
 constexpr const char* kSnapshotExtension = ".snapshot";
+constexpr const char* kCheckpointExtension = ".checkpoint";
+constexpr const char* kAddressFileName = "servers";
 constexpr const char* kDuplicateMarkName = "duplicate";
 constexpr const char* kRunningMarkName = "running";
 
-std::optional<proto::LocalExport> read_state(const std::filesystem::path& path) {
+template <typename State = proto::LocalExport>
+std::optional<State> read_state(const std::filesystem::path& path) {
   const Result<std::string> bytes = read_text_file(path);
-  proto::LocalExport state;
+  State state;
   return bytes && state.ParseFromString(*bytes) ? std::optional(state) : std::nullopt;
 }
 
@@ -156,6 +159,55 @@ std::vector<proto::LocalExport> LinuxHost::list_snapshot_exports() const {
   return states;
 }
 
+std::vector<ExportKey> LinuxHost::list_checkpoints() const {
+  std::vector<ExportKey> keys;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(state_directory_, error)) {
+    const auto checkpoint = entry.path().extension() == kCheckpointExtension
+                                ? read_state<proto::ExportCheckpoint>(entry.path())
+                                : std::nullopt;
+    if (checkpoint && !checkpoint->attachment().volume().layers().bounds().empty()) {
+      keys.push_back(get_export_key(checkpoint->attachment().volume()));
+    }
+  }
+  return keys;
+}
+
+std::optional<proto::ExportCheckpoint> LinuxHost::load_checkpoint(const ExportKey& key) const {
+  return read_state<proto::ExportCheckpoint>(get_checkpoint_path(key));
+}
+
+Result<void> LinuxHost::save_checkpoint(const ExportKey& key,
+                                        const proto::ExportCheckpoint& checkpoint) {
+  Result<void> saved = write_text_file(get_checkpoint_path(key), checkpoint.SerializeAsString());
+  if (!saved) {
+    remove_checkpoint(key);
+  }
+  return saved;
+}
+
+void LinuxHost::remove_checkpoint(const ExportKey& key) {
+  ::unlink(get_checkpoint_path(key).c_str());
+}
+
+proto::ServerAddresses LinuxHost::load_server_addresses() const {
+  return read_state<proto::ServerAddresses>(state_directory_ / kAddressFileName)
+      .value_or(proto::ServerAddresses());
+}
+
+void LinuxHost::save_server_addresses(const proto::ServerAddresses& addresses) {
+  const std::scoped_lock lock(address_mutex_);
+  if (addresses.epoch() <= address_epoch_) {
+    return;
+  }
+  address_epoch_ = addresses.epoch();
+  if (const Result<void> saved =
+          write_text_file(state_directory_ / kAddressFileName, addresses.SerializeAsString());
+      !saved) {
+    spdlog::warn("the servers' addresses are not saved: {}", saved.error().message);
+  }
+}
+
 bool LinuxHost::record_start() {
   const std::filesystem::path path = state_directory_ / kRunningMarkName;
   if (::access(path.c_str(), F_OK) == 0) {
@@ -214,6 +266,10 @@ std::filesystem::path LinuxHost::get_state_path(const ExportKey& key) const {
          (key.snapshot_layer
               ? fmt::format("{}-{}{}", key.volume_id, *key.snapshot_layer, kSnapshotExtension)
               : fmt::format("{}{}", key.volume_id, kVolumeExtension));
+}
+
+std::filesystem::path LinuxHost::get_checkpoint_path(const ExportKey& key) const {
+  return get_state_path(key).replace_extension(kCheckpointExtension);
 }
 
 std::optional<proto::ProcessId> identify_peer_process(int socket) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "gateway/exports/gateway_host.h"
@@ -28,6 +29,14 @@ class LinuxHost final : public GatewayHost {
   Result<void> save_export(const proto::LocalExport& state) override;
   void remove_export(const proto::LocalExport& state) override;
   [[nodiscard]] std::vector<proto::LocalExport> list_snapshot_exports() const override;
+  [[nodiscard]] std::vector<ExportKey> list_checkpoints() const override;
+  [[nodiscard]] std::optional<proto::ExportCheckpoint> load_checkpoint(
+      const ExportKey& key) const override;
+  Result<void> save_checkpoint(const ExportKey& key,
+                               const proto::ExportCheckpoint& checkpoint) override;
+  void remove_checkpoint(const ExportKey& key) override;
+  [[nodiscard]] proto::ServerAddresses load_server_addresses() const override;
+  void save_server_addresses(const proto::ServerAddresses& addresses) override;
   [[nodiscard]] bool is_duplicate() const override;
   void mark_duplicate() override;
   [[nodiscard]] bool is_running(const proto::ProcessId& process) const override;
@@ -43,6 +52,7 @@ class LinuxHost final : public GatewayHost {
   Result<void> lock_directory();
   Result<void> open_state_directory();
   [[nodiscard]] std::filesystem::path get_state_path(const ExportKey& key) const;
+  [[nodiscard]] std::filesystem::path get_checkpoint_path(const ExportKey& key) const;
 
   std::string directory_;
   /// Only the gateway's user can enter it.
@@ -52,6 +62,8 @@ class LinuxHost final : public GatewayHost {
   proto::GatewayIdentity identity_;
   /// The start time of the process that created `state_directory_`.
   std::uint64_t creation_time_ = 0;
+  std::mutex address_mutex_;
+  Epoch address_epoch_ = 0;
 };
 
 /// Returns the process at the other end of a Unix socket, with pid 0 if it is invisible. Returns

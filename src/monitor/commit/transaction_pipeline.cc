@@ -59,6 +59,15 @@ Result<void> TransactionPipeline::check_admission(Scope scope) const {
   return {};
 }
 
+const proto::ServerRecord* TransactionPipeline::find_pending_record(std::uint32_t server_id) const {
+  if (!pending_) {
+    return nullptr;
+  }
+  const auto& records = pending_->batch.change.servers();
+  const auto record = std::ranges::find(records, server_id, &proto::ServerRecord::server_id);
+  return record == records.end() ? nullptr : &*record;
+}
+
 void TransactionPipeline::submit_operation(Scope scope, Operation operation) {
   queues_[static_cast<std::size_t>(scope)].push_back(std::move(operation));
   schedule_step();

@@ -61,6 +61,9 @@ class TransactionPipeline {
     return is_stalled() && pending_->volume_ids.contains(volume_id);
   }
 
+  /// Returns the server's record in a change that is in the log and waits for its quorum, or null.
+  [[nodiscard]] const proto::ServerRecord* find_pending_record(std::uint32_t server_id) const;
+
   /// Returns the version that etcd holds, even if its commit still waits for a quorum.
   [[nodiscard]] ClusterVersion get_logged_version() const {
     return pending_ ? std::max(state_.get_version(), get_stated_version(pending_->batch.change))

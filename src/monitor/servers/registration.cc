@@ -344,6 +344,9 @@ Result<proto::RegisterServerReply> register_server(ChangeDraft& draft, const Ser
       disk.set_log_position(std::max(disk.log_position(), seen->log_position()));
     }
   }
+  if (draft.is_enabled(Feature::kResumption)) {
+    record.set_min_stop_incarnation(request.incarnation());
+  }
   record.set_machine_id(request.machine_id());
   *record.mutable_disk_paths() = request.disk_paths();
   record_removed_disks(record, previous->disks());
@@ -363,9 +366,16 @@ Result<proto::Empty> stop_server(ChangeDraft& draft, const ServerTracker& tracke
   return parse_server_id(request.server_id()).and_then([&](ServerId server_id) {
     return validate_incarnation(draft.find_entry(server_id), server_id, request.incarnation())
         .map([&] {
+          if (request.is_probe() ||
+              request.incarnation() < draft.find_record(server_id)->min_stop_incarnation()) {
+            return proto::Empty();
+          }
           save_positions(draft, tracker, server_id);
-          if (!request.are_disks_released()) {
-            proto::ServerRecord& record = draft.edit_record(server_id);
+          proto::ServerRecord& record = draft.edit_record(server_id);
+          if (request.is_retraction()) {
+            record.set_min_stop_incarnation(request.incarnation() + 1);
+            record.clear_is_stopped_cleanly();
+          } else if (!request.are_disks_released()) {
             merge_disks(*record.mutable_disks(), request.disks());
             record.set_is_stopped_cleanly(true);
           }

@@ -104,6 +104,10 @@ void Disk::close_disk(const Error& reason) {
   }
   const TimePoint now = context_.loop.get_time();
   last_served_state_ = build_served_state();
+  if (is_serving_ && !context_.is_stopping && position_file_ != nullptr &&
+      !is_mutated("r15_resume_closed_disk")) {
+    position_file_->set_resumable(false);
+  }
   // kNoSpace comes from the file system or thin pool beneath the disk, which is itself intact.
   if (std::exchange(is_serving_, false) && reason.code != ErrorCode::kNoSpace) {
     recent_outage_count_ = now - last_outage_time_ < kOutageWindow ? recent_outage_count_ + 1 : 1;
@@ -139,6 +143,42 @@ void Disk::start_serving(bool was_stopped_cleanly) {
   record_.mutable_incarnations()->rbegin()->set_is_registered(true);
   if (position_file_ != nullptr) {
     position_file_->start_incarnation(*record_.incarnations().rbegin());
+  }
+  begin_service(was_stopped_cleanly);
+}
+
+const proto::IncarnationEntry* Disk::find_resumable_entry() const {
+  return status_ == DiskStatus::kOpen && !is_serving_ && position_file_ != nullptr
+             ? position_file_->find_resumable_entry(record_)
+             : nullptr;
+}
+
+bool Disk::can_resume(Incarnation incarnation) const {
+  const proto::IncarnationEntry* entry = find_resumable_entry();
+  return entry != nullptr && entry->incarnation() == incarnation && entry->disk_index() == index_;
+}
+
+void Disk::prepare_resumption(Callback<void> callback) {
+  for (proto::IncarnationEntry& entry : *record_.mutable_incarnations()) {
+    if (&entry == find_resumable_entry()) {
+      entry.clear_final_log_position();
+      entry.set_was_resumed(true);
+    }
+  }
+  save_record(std::move(callback));
+}
+
+void Disk::resume_serving() {
+  if (const proto::IncarnationEntry* entry = find_resumable_entry();
+      entry != nullptr && !entry->has_final_log_position()) {
+    begin_service(false);
+  }
+}
+
+void Disk::begin_service(bool was_stopped_cleanly) {
+  if (position_file_ != nullptr && !is_serving_) {
+    store_->set_position_observer(std::bind_front(&PositionFile::record_commit, position_file_));
+    position_file_->set_resumable(true);
   }
   // After a clean stop, the rollback check has covered the end of the log.
   if (!is_serving_ && was_stopped_cleanly) {

@@ -51,6 +51,8 @@ struct DiskContext {
   bool is_stopping = false;
   /// The server's last registration came from another machine, which may still use the disks.
   bool follows_other_machine = false;
+  /// No monitor has confirmed that the disks are this machine's, so none is taken over.
+  bool is_ownership_unconfirmed = false;
   /// Returns the disk for which Disk::is_using holds, or null.
   std::function<const Disk*(std::uint64_t disk_id)> find_user;
   /// Judges a disk whose store has just opened. kCorrupted fails it; other errors keep it offline.
@@ -123,6 +125,13 @@ class Disk {
 
   /// `was_stopped_cleanly` refers to the previous incarnation.
   void start_serving(bool was_stopped_cleanly);
+  /// Rule R15: whether the disk served in `incarnation` until an earlier process ended, at the same
+  /// index, and has lost no commit since.
+  [[nodiscard]] bool can_resume(Incarnation incarnation) const;
+  /// Reopens the incarnation in the record. Requires can_resume, and must precede resume_serving.
+  void prepare_resumption(Callback<void> callback);
+  /// Has no effect if the disk has closed since prepare_resumption.
+  void resume_serving();
   /// Advances DiskRecord::settled_generation_revision to the server's `revision`.
   void settle_generations(std::uint64_t revision);
   /// Raises the store's format once that is allowed, and extends it if the device has grown.
@@ -146,6 +155,8 @@ class Disk {
   [[nodiscard]] bool is_closed() const { return status_ < DiskStatus::kReadOnly; }
   [[nodiscard]] std::uint64_t count_bad_blocks() const;
   [[nodiscard]] std::string describe_defect() const;
+  [[nodiscard]] const proto::IncarnationEntry* find_resumable_entry() const;
+  void begin_service(bool was_stopped_cleanly);
 
   /// Returns a callback that runs `step` outside the store's callbacks, where it may be destroyed.
   Callback<void> continue_with(Step step);

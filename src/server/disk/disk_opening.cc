@@ -169,7 +169,7 @@ void Disk::acquire_device() {
   if (const Disk* user = context_.find_user(label_.disk_id); user == nullptr) {
     opening_disk_id_ = label_.disk_id;
     // If this process has used the disk, a foreign mark must stop it at its first write.
-    disk_id_ == label_.disk_id
+    disk_id_ == label_.disk_id || context_.is_ownership_unconfirmed
         ? open_store({})
         : device_->acquire_device(context_.follows_other_machine, continue_with(&Disk::open_store));
   } else if (user->is_closed()) {
@@ -288,6 +288,10 @@ void Disk::check_position_file() {
     spdlog::warn("disk {} has lost its last commits, so its copies wait for the other members",
                  path_);
     mark_copies_failed();
+  }
+  // The commits of this process must not make up for lost ones.
+  if (position_file_ != nullptr && position_file_->find_resumable_entry(record_) == nullptr) {
+    position_file_->set_resumable(false);
   }
   const bool is_last_position_known =
       record_.incarnations().empty() || last_served_state_.disk_id() == disk_id_ ||

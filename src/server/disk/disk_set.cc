@@ -471,6 +471,7 @@ void DiskSet::set_registration(proto::Registration registration) {
     restore_lost_registration();
   }
   has_registration_ = true;
+  context_.is_ownership_unconfirmed = false;
   learn_paths(registration_.disk_paths());
   for (Disk* disk : select_open_disks(disks_)) {
     if (disk->is_serving() || disk->is_reinstated()) {

@@ -48,6 +48,9 @@ class DiskSet {
   [[nodiscard]] bool close_permanently();
   /// See DiskContext::follows_other_machine.
   void take_over_disks() { context_.follows_other_machine = true; }
+  /// See DiskContext::is_ownership_unconfirmed. It ends with set_registration.
+  void assume_ownership() { context_.is_ownership_unconfirmed = true; }
+  [[nodiscard]] bool is_ownership_unconfirmed() const { return context_.is_ownership_unconfirmed; }
   /// Reads every path's label without writing, and passes on the result of validate_paths.
   void inspect_paths(Callback<void> callback);
   /// Tries every path that has not been tried yet, including those that the disks' records name.
@@ -79,6 +82,12 @@ class DiskSet {
   /// Takes the rollback check of every open disk that does not serve yet.
   void set_registration(proto::Registration registration);
   [[nodiscard]] const proto::Registration& get_registration() const { return registration_; }
+  /// Rule R15: stands in for the monitors' registration until they answer.
+  void assume_registration(const proto::Registration& registration) {
+    if (!has_registration_) {
+      registration_ = registration;
+    }
+  }
   /// Returns a registered disk that has failed, or null.
   [[nodiscard]] const Disk* find_failed_disk() const;
   /// Closes the disks that are being removed, and formats those that are not needed.

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/content_hash.h"
+#include "base/mutation.h"
 #include "io/file_descriptor.h"
 
 namespace kobalt {
@@ -67,6 +68,18 @@ bool PositionFile::covers_last_incarnation(const proto::DiskRecord& record) cons
         get_incarnation_key(entry) == incarnation_key_ || (is_covered && !entry.is_registered());
   }
   return is_covered;
+}
+
+const proto::IncarnationEntry* PositionFile::find_resumable_entry(
+    const proto::DiskRecord& record) const {
+  const auto entry =
+      std::ranges::find(record.incarnations(), incarnation_key_.load(), get_incarnation_key);
+  const bool is_resumable =
+      is_resumable_ != 0 && entry != record.incarnations().end() && entry->is_registered() &&
+      covers_last_incarnation(record) &&
+      (!entry->has_final_log_position() || entry->final_log_position() >= commit_position_ ||
+       is_mutated("r15_skip_position_check"));
+  return is_resumable ? &*entry : nullptr;
 }
 
 bool PositionFile::has_lost_commit(const proto::DiskRecord& record,

@@ -32,12 +32,27 @@ class PositionFile {
   /// Returns whether the position is that of the last incarnation in which the disk served.
   [[nodiscard]] bool covers_last_incarnation(const proto::DiskRecord& record) const;
 
+  // Rule R15.
+
+  /// May run on another thread than the other methods.
+  void record_commit(LogPosition position) {
+    commit_position_.store(position, std::memory_order_release);
+  }
+  /// While set, record_commit has received every commit of the disk.
+  void set_resumable(bool is_resumable) { is_resumable_ = is_resumable ? 1 : 0; }
+  /// Returns the entry of the recorded incarnation, if the disk served until the process ended and
+  /// was opened with every commit. Otherwise returns null.
+  [[nodiscard]] const proto::IncarnationEntry* find_resumable_entry(
+      const proto::DiskRecord& record) const;
+
  private:
   /// Identifies the IncarnationEntry to which `position_` belongs.
   std::atomic<std::uint64_t> incarnation_key_;
   std::atomic<LogPosition> position_;
   /// A hash of the boot id. Release 0.2.0, which used only tmpfs, leaves it 0.
   std::atomic<std::uint64_t> boot_key_;
+  std::atomic<LogPosition> commit_position_;
+  std::atomic<std::uint64_t> is_resumable_;
 };
 
 }  // namespace kobalt

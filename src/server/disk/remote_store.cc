@@ -32,6 +32,9 @@ class RemoteStore final : public DiskStore {
   }
 
   [[nodiscard]] LogPosition get_log_position() const override { return log_position_; }
+  void set_position_observer(std::function<void(LogPosition)> observer) override {
+    loop_.run_exclusively([&] { store_->set_position_observer(std::move(observer)); });
+  }
 
   [[nodiscard]] FormatStatus get_format_status() const override {
     return call_getter(&DiskStore::get_format_status);

@@ -81,7 +81,8 @@ Result<void> admit_volume_request(const ReplicaContext& context, const proto::Cl
         return header.generation() == 0
                    ? context.view.admit_snapshot_read(header.volume_id(), snapshot_layers)
                    : context.view.admit_generation(header.volume_id(), header.generation());
-      });
+      })
+      .and_then([&] { return context.view.admit_process(header); });
 }
 
 Result<void> admit_peer_request(const ReplicaContext& context, const proto::PeerHeader& header,

@@ -64,6 +64,14 @@ void BlockService::store_blocks(Message message, Responder responder) {
     responder.send_error(partition_id.error());
     return;
   }
+  for (const BlockExtent& extent : request->fragment.extents) {
+    if (const Result<void> admitted =
+            context_.view.admit_version(request->header.key.volume_id, extent.version);
+        !admitted) {
+      responder.send_error(admitted.error());
+      return;
+    }
+  }
   if (!context_.partitions.has_copy(*partition_id) ||
       !context_.get_row(*partition_id).is_serving()) {
     responder.send_error(make_recovering_error());

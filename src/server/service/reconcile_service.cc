@@ -18,7 +18,10 @@ Result<PartitionId> admit_request(const ReplicaContext& context, const proto::Cl
   return admit_client_request(context,
                               {header.epoch(), get_key(header, chunk_index), header.generation(),
                                static_cast<ServerId>(header.server_id()), BlockRange(), LayerSet()},
-                              access);
+                              access)
+      .and_then([&](PartitionId partition_id) {
+        return context.view.admit_process(header).map([&] { return partition_id; });
+      });
 }
 
 struct ChunkBatch {

@@ -246,6 +246,9 @@ void CommitPipeline::flush_device() {
 void CommitPipeline::finish_commit() {
   Commit& commit = get_commit(++durable_commit_id_);
   state_.log_position += commit.count_log_positions();
+  if (state_.position_observer) {
+    state_.position_observer(state_.log_position);
+  }
   commit.is_requested = false;
   commit.has_mutation = false;
   commit.has_unhashed_data = false;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,6 +30,8 @@ struct StoreState {
   LogPoint log_end;
   /// That of the last durable commit.
   LogPosition log_position = 0;
+  /// See DiskStore::set_position_observer.
+  std::function<void(LogPosition)> position_observer;
   ChunkTable chunks;
   SpaceAllocator allocator;
   /// The checkpoint that has started and that the superblock does not name yet.
