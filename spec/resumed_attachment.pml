@@ -117,7 +117,8 @@ active proctype run_cluster() {
          check_read(third)
       /* Rule R8, from a replica that has matched a quorum's digest. */
       :: has_lease && is_reconciled[GATEWAY] && pending_value == 0 && is_admitted(third, GATEWAY) &&
-         (is_running[OTHER] || value[third] == visible_value) ->
+         (is_running[OTHER] ||
+          get_version(third) >= get_higher(get_version(first), get_version(second))) ->
          third = value[third]; check_read(third)
       :: is_running[GATEWAY] -> end_process()
       /* The monitors record a detach, even if the gateway gets no reply. */

@@ -40,6 +40,20 @@ GatewayNode::GatewayNode(Environment& environment, std::string host, std::string
   delete_runtime_directory();
 }
 
+void GatewayNode::stop_cleanly() {
+  if (!is_running()) {
+    return;
+  }
+  Scheduler& scheduler = get_environment().scheduler;
+  const Duration deadline = scheduler.get_time() + std::chrono::seconds(5);
+  bool is_suspended = false;
+  get_loop().defer_task([&] { gateway_->suspend_exports([&] { is_suspended = true; }); });
+  while (!is_suspended && scheduler.get_time() < deadline) {
+    scheduler.run_for(std::chrono::milliseconds(1));
+  }
+  crash_process();
+}
+
 void GatewayNode::delete_runtime_directory() {
   identity_.set_lock_id(get_environment().scheduler.get_random().generate_uint64());
   saved_exports_.clear();

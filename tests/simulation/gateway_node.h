@@ -29,6 +29,8 @@ class GatewayNode final : public Node, private GatewayHost, private ExportServer
   /// Returns whether the running process has finished resuming its volumes.
   [[nodiscard]] bool is_restored() const { return is_restored_; }
   [[nodiscard]] bool has_exports() const { return !dispatcher_->get_exports().empty(); }
+  /// Ends the attachments as SIGTERM does, and then the process. Runs the simulation.
+  void stop_cleanly();
   /// Requires that the gateway does not run. Losing power does this too.
   void delete_runtime_directory();
 

@@ -7,8 +7,8 @@
 
 namespace kobalt {
 
-HypervisorFleet::HypervisorFleet(Simulation& simulation) : simulation_(simulation) {
-  simulation_.cluster.get_operator().create_volume(volume_name_, kChunkBytes);
+HypervisorFleet::HypervisorFleet(Simulation& simulation, std::uint64_t size_bytes) : simulation_(simulation) {
+  simulation_.cluster.get_operator().create_volume(volume_name_, size_bytes);
 }
 
 GatewayNode& HypervisorFleet::add_node(const std::string& gateway_name,

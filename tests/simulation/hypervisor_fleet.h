@@ -22,7 +22,7 @@ struct ReconnectingClient {
 class HypervisorFleet {
  public:
   /// Creates the volume.
-  explicit HypervisorFleet(Simulation& simulation);
+  explicit HypervisorFleet(Simulation& simulation, std::uint64_t size_bytes = kChunkBytes);
 
   /// Starts the gateway, and does not wait for it.
   GatewayNode& add_node(const std::string& gateway_name, const std::string& hardware_id);

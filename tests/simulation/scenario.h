@@ -35,6 +35,7 @@ std::vector<Scenario> list_migration_scenarios();
 std::vector<Scenario> list_move_commit_scenarios();
 std::vector<Scenario> list_overload_scenarios();
 std::vector<Scenario> list_outage_scenarios();
+std::vector<Scenario> list_resumption_scenarios();
 std::vector<Scenario> list_row_recovery_scenarios();
 std::vector<Scenario> list_salvage_scenarios();
 std::vector<Scenario> list_site_scenarios();
