@@ -7,9 +7,11 @@
 - **Fix, in part:** A commit need only intersect the first commit of any other term, which takes a majority. Half of the voters
   do that. So a leader whose first commit has taken effect accepts half of them, with one witness, while a server registers.
 - **Cost:** Other changes that wait or arrive in those 5 s take effect with half of the voters too.
-- **Open:** With fewer than half of the voters, or after a change of the leader, the server still waits. Those servers cannot
-  tell a current etcd from a restored one, which would pass a rolled-back disk and issue an epoch a second time. Resuming the old
-  incarnation without an epoch was considered and not built: after a crash, an acknowledgement of a write that the disk has dropped would
-  still count in its client's quorum. Status says that the server has started and not registered, beside the missing quorum.
-- **Tests:** `test_restarted_servers_serve_with_half_of_the_voters` and the simulator's `register_with_half_of_the_voters`.
-  `test_restarted_server_serves_without_a_commit_quorum` has two of five servers, and is an expected failure.
+- **Second fix:** A restarted process [continues its incarnation](bug-hang-113-restarts-without-monitors.md) if its disks have lost no commit.
+  That had first been rejected, because an acknowledgement of a write that the disk has dropped would still count in its client's quorum.
+- **Open:** With fewer than half of the voters, or after a change of the leader, a rebooted server and a returned disk still wait. The other
+  servers cannot tell a current etcd from a restored one, which would pass a rolled-back disk and issue an epoch a second time. So does
+  a server whose clean stop was recorded, if another change then waits for the quorum and blocks the retraction.
+  Status says that the server has started and not registered, beside the missing quorum.
+- **Tests:** `test_restarted_servers_serve_with_half_of_the_voters`, `test_restarted_process_serves_without_a_commit_quorum` and the
+  simulator's `register_with_half_of_the_voters`. `test_rebooted_server_serves_without_a_commit_quorum` is an expected failure.

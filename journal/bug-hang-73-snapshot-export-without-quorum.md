@@ -7,7 +7,7 @@
 - **Tried.** Resuming snapshots beside the volumes, and not after them, changed nothing.
 - **Fix.** The lookup of a snapshot by its ids, and that of a saved record, are queries once the leader has had a commit quorum.
   Snapshots resume beside the volumes.
-- **Open.** A leader that has never had a quorum may have a restored etcd, so it answers neither. The gateway would have to save
-  the snapshot's layers and the map.
-- **Tests.** `test_snapshot_is_served_after_a_restart_without_a_commit_quorum`; the expected failure
-  `test_snapshot_is_served_under_a_new_leader_without_a_commit_quorum`.
+- **Second fix.** A leader that has never had a quorum may have a restored etcd, so it answers neither. The gateway now
+  [saves the snapshot's layers](bug-hang-113-restarts-without-monitors.md), and fetches the map from a server.
+- **Tests.** `test_snapshot_is_served_after_a_restart_without_a_commit_quorum` and
+  `test_exports_are_served_under_a_new_leader_without_a_commit_quorum`.

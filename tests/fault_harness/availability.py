@@ -6,7 +6,7 @@ import random
 from collections.abc import Iterator, Sequence
 
 from .cluster import Cluster, Daemon
-from .faults import choose_server, cut_links, kill_daemons, pause_daemons
+from .faults import choose_server, cut_links, kill_daemons, pause_daemons, restart_daemons
 from .guest_process import GuestProcess
 from .load import Load, Target
 from .record import SECTOR_BYTES, SECTORS_PER_CHUNK, Observation, Promise
@@ -39,6 +39,7 @@ class AvailabilityProbe:
                 self._lose_server,
                 self._lose_server_and_restart_gateway,
                 self._lose_control_plane,
+                self._restart_without_control_plane,
                 self._lose_two_servers,
                 self._lose_migration_holder,
                 self._lose_server_during_commands,
@@ -71,6 +72,20 @@ class AvailabilityProbe:
             range(CHUNK_COUNT),
             "without the monitors, etcd and one server",
         )
+
+    def _restart_without_control_plane(self) -> None:
+        cluster = self._cluster
+        daemons = self._random.sample(cluster.get_daemons("server"), 4)
+        daemons.append(cluster.get_daemons("gateway")[0])
+        for _ in kill_daemons(cluster, cluster.get_daemons("monitor", "etcd")):
+            restart_daemons(cluster, self._random, daemons)
+            # A process waits a few seconds for the monitors before it resumes without them.
+            self._probe_during(
+                iter([None]),
+                range(CHUNK_COUNT),
+                "without the monitors, after a restart of its gateway and four servers",
+                PROBE_TIMEOUT_SECONDS,
+            )
 
     def _lose_two_servers(self) -> None:
         servers = self._random.sample(self._cluster.get_daemons("server"), 2)

@@ -56,6 +56,10 @@ class Daemon:
                     self.arguments, stdin=subprocess.DEVNULL, stdout=log, stderr=log
                 )
 
+    def is_running(self) -> bool:
+        self.detect_exit()
+        return self._process is not None
+
     def send_signal(self, number: signal.Signals) -> None:
         if self._process:
             self._process.send_signal(number)

@@ -105,6 +105,30 @@ def terminate_random_daemon(cluster: Cluster, generator: random.Random) -> Itera
     start_daemons(cluster, [daemon])
 
 
+def restart_daemons(cluster: Cluster, generator: random.Random, daemons: Sequence[Daemon]) -> None:
+    if generator.random() < 0.3:
+        note_fault(cluster, "terminate", daemons)
+        for daemon in daemons:
+            daemon.terminate_process()
+        start_daemons(cluster, daemons)
+    else:
+        for _ in kill_daemons(cluster, daemons):
+            pass
+
+
+def restart_without_monitors(cluster: Cluster, generator: random.Random) -> Iterator[None]:
+    """Restarts gateways and servers during an outage of all monitors, some of them twice."""
+    for _ in kill_daemons(cluster, cluster.get_daemons("monitor")):
+        for _ in range(generator.randint(1, 3)):
+            daemons = cluster.get_daemons(generator.choice(["gateway", "server"]))
+            # Another fault may have stopped a daemon, to work on its disks.
+            running = [daemon for daemon in daemons if daemon.is_running()]
+            count = min(len(running), generator.randint(1, 3))
+            restart_daemons(cluster, generator, generator.sample(running, count))
+            time.sleep(generator.uniform(0.5, 5))
+        yield
+
+
 def pause_random_daemons(cluster: Cluster, generator: random.Random) -> Iterator[None]:
     return pause_daemons(cluster, choose_daemons(cluster, generator))
 
@@ -268,6 +292,7 @@ TRANSIENT_FAULTS: dict[Fault, int] = {
     kill_random_daemons: 8,
     kill_whole_roles: 1,
     terminate_random_daemon: 2,
+    restart_without_monitors: 3,
     pause_random_daemons: 6,
     isolate_random_daemons: 6,
     isolate_gateway_with_servers: 3,
