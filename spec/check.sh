@@ -49,6 +49,7 @@ elif (($# == 0)); then
   spec/check_omitted_versions.sh
   spec/check_chunk_claims.sh
   spec/check_resumption.sh
+  spec/check_sole_survivor.sh
   grep '^[0-9]' spec/scenarios.txt | xargs -L 1 -P "$(get_job_count)" spec/check.sh
 else
   echo "usage: $0 [GENERATIONS UPDATES MOVES RESTARTS LEASES DEFECT]" >&2

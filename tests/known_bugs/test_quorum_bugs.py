@@ -1,4 +1,4 @@
-"""Starts that still need the monitors, or their commit quorum."""
+"""Outages that need the monitors, their commit quorum or an operator."""
 
 import shutil
 from pathlib import Path
@@ -42,3 +42,12 @@ def test_process_that_stopped_before_the_outage_serves_without_monitors(start_cl
     cluster.start_processes(*names)
     check_symptom_absent(poll_until(lambda: accepts_connection(uri)), "the volume has no socket")
     check_symptom_absent(try_read(handle, 0) == "ok", "the read waits with all servers running")
+
+
+@mark_known_bug("HANG-115")
+def test_complete_copy_serves_after_two_servers_are_lost(start_cluster):
+    cluster = start_cluster(servers=6, disks=1, disk_size="128M", partitions=1, rebuild_delay="4s")
+    handle = create_written_volume(cluster, CHUNK_BYTES)
+    cluster.wait_until_healthy()
+    cluster.kill_processes(*cluster.locate_replicas(0)[:2])
+    check_symptom_absent(try_read(handle, 0, 25) == "ok", "the read waits for an operator")

@@ -1,0 +1,25 @@
+# HANG-115: two lost servers stall their common partitions (modelled, not built)
+
+The monitors cannot tell two lost replicas from two that are cut off together with a holder. The question is when a chunk may be rebuilt from
+its one survivor without an operator. `spec/sole_survivor.pml` finds a rule that holds for one chunk:
+
+- The holder knows that the survivor is current (R8) and has no trailing write, and promises to leave the old epoch, as in R13.
+- Or the last detach has recorded that the survivor was current, and no attach has followed.
+- A restart of the survivor that may have lost commits voids both.
+
+| Weaker rule | Counterexample |
+|---|---|
+| The survivor has reported the partition as complete | The other two acknowledge a write after the report. |
+| The volume was detached cleanly | Clean means that no stray write exists. The survivor may still lack the last acknowledged one. |
+| The holder's proof, without its promise | The holder reaches the other two again, and they acknowledge a write in the old epoch. |
+| The survivor is current, apart from a trailing write | That write is acknowledged, and only the lost servers have it. |
+| The record outlasts an attach, or the survivor's restart | The next holder writes to the other two; or the survivor drops its last commit. |
+| One chunk's proof releases its partition | The survivor lacks a write to another chunk. |
+
+## Why it is not built yet
+
+The proof is per chunk, and a row is per partition. A partition with one volume whose holder is silent would need a new row in which
+some chunks serve and the others wait. That takes a durable mark of the unproven volumes on the new replicas, and a merge from a lost
+server that returns, which R13 forbids today. Holders also lack the proof for most chunks: they check a replica only after four reads of a
+chunk, and no check is possible once two replicas are gone. They would have to track, from a durable record of the previous detach,
+which servers have missed a write in which partition.
