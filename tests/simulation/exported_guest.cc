@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 ExportedGuest::ExportedGuest(Simulation& simulation)
     : simulation_(simulation), fleet_(simulation, kChunkCount * kChunkBytes) {
+  simulation.fleet = &fleet_;
   move_by_force();
 }
 
