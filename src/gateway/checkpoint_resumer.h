@@ -7,8 +7,8 @@
 
 namespace kobalt {
 
-/// Rule R14: serves the exports of the previous process from their checkpoints, if the monitors have
-/// not restored them soon after the gateway's start.
+/// Rule R14: serves the exports of the previous process from their checkpoints, if the monitors
+/// have not restored them soon after the gateway's start.
 class CheckpointResumer {
  public:
   /// The references outlive this object, and `dispatcher` runs no callback after it is destroyed.

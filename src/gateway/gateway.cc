@@ -143,7 +143,7 @@ Gateway::Gateway(const RpcContext& context, GatewayOptions options, GatewayHost&
       control_server_(std::make_unique<RpcServer>(context)),
       resumer_(context.loop, host, dispatcher),
       reconciler_(context.loop, monitors_, host, dispatcher, options_.identity,
-                  std::bind_front(&Gateway::restore_target, this), 
+                  std::bind_front(&Gateway::restore_target, this),
                   [this, handler = std::move(restoration_handler)](Result<void> result) mutable {
                     resumer_.finish_resumption();
                     handler(std::move(result));

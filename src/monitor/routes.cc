@@ -112,7 +112,8 @@ void handle_registration(Leader& leader, proto::RegisterServerRequest request,
 void handle_stop(Leader& leader, proto::StopServerRequest request, Responder responder) {
   if (request.is_retraction()) {
     // Rule R15. A registration that is in the log has consumed the stop, and blocks other changes.
-    const proto::ServerRecord* pending = leader.get_pipeline().find_pending_record(request.server_id());
+    const proto::ServerRecord* pending =
+        leader.get_pipeline().find_pending_record(request.server_id());
     if (leader.get_quorum().get_outage().empty()) {
       responder.send_error({ErrorCode::kConflict, "the monitors can register the server"});
       return;

@@ -17,8 +17,7 @@ constexpr Duration kRetractionTimeout = std::chrono::seconds(3);
 
 IncarnationResumer::IncarnationResumer(EventLoop& loop, const ServerOptions& options,
                                        DiskSet& disks, MonitorChannel& monitors, ClusterView& view,
-                                       const ViewJournal& journal,
-                                       Handler handler)
+                                       const ViewJournal& journal, Handler handler)
     : options_(options),
       disks_(disks),
       monitors_(monitors),

@@ -10,20 +10,22 @@
 
 namespace kobalt {
 
-/// Rule R15: continues the previous process's incarnation while the registration of a new one waits.
-/// To clients and peers the restart is then a pause, so nothing that they saw may be lost.
+/// Rule R15: continues the previous process's incarnation while the registration of a new one
+/// waits. To clients and peers the restart is then a pause, so nothing that they saw may be lost.
 class IncarnationResumer {
  public:
   using Handler = std::function<void(const proto::Registration&)>;
 
-  /// The references outlive this object. `handler` runs once the view is restored and a disk serves.
+  /// The references outlive this object. `handler` runs once the view is restored and a disk
+  /// serves.
   IncarnationResumer(EventLoop& loop, const ServerOptions& options, DiskSet& disks,
                      MonitorChannel& monitors, ClusterView& view, const ViewJournal& journal,
                      Handler handler);
 
   /// Whether a resumption may succeed although no monitor answers.
   [[nodiscard]] bool is_independent_of_monitors();
-  /// Called when every path has been tried. Resumes after `delay`, unless cancel_resumption is first.
+  /// Called when every path has been tried. Resumes after `delay`, unless cancel_resumption is
+  /// first.
   void schedule_resumption(Duration delay);
   void cancel_resumption();
 

@@ -9,7 +9,8 @@
 
 namespace kobalt {
 
-/// An append-only file that outlives its process, but not the machine's restart. It is never synced.
+/// An append-only file that outlives its process, but not the machine's restart. It is never
+/// synced.
 class JournalFile {
  public:
   /// Creates the directory of `path` when it is first written.

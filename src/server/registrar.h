@@ -34,7 +34,8 @@ class Registrar {
   void update_registration();
   /// `handler` runs once, when every path has been tried and none refuses the start.
   void set_opening_handler(Task handler) { opening_handler_ = std::move(handler); }
-  /// Rule R15: the server has begun to serve, so it is treated as a running one that registers again.
+  /// Rule R15: the server has begun to serve, so it is treated as a running one that registers
+  /// again.
   void record_resumption() { has_registered_ = true; }
   [[nodiscard]] bool is_registering() const { return is_registering_; }
 

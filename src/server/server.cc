@@ -47,9 +47,11 @@ void Server::start_server(Callback<void> exit_callback) {
   registrar_.set_opening_handler([this] {
     resumer_.schedule_resumption(disks_.is_ownership_unconfirmed() ? Duration() : kResumptionDelay);
   });
-  startup_guard_.wait_until_exclusive([this] { return resumer_.is_independent_of_monitors(); }, [this](const Result<void>& result) {
-    result ? registrar_.request_registration() : exit_server(result);
-  });
+  startup_guard_.wait_until_exclusive([this] { return resumer_.is_independent_of_monitors(); },
+                                      [this](const Result<void>& result) {
+                                        result ? registrar_.request_registration()
+                                               : exit_server(result);
+                                      });
 }
 
 void Server::stop_server() {
@@ -87,10 +89,10 @@ void Server::report_stop(const proto::StopServerRequest& request, bool is_recove
     exit_timer_.start({}, [this, request] { release_disks(request); });
     return;
   }
-  monitors_.call_method(
-      kStopServer, request, kStopTimeout, [this, request](const Result<proto::Empty>& reply) {
-        reply ? release_disks(request) : exit_unrecorded(reply.error());
-      });
+  monitors_.call_method(kStopServer, request, kStopTimeout,
+                        [this, request](const Result<proto::Empty>& reply) {
+                          reply ? release_disks(request) : exit_unrecorded(reply.error());
+                        });
 }
 
 void Server::release_disks(const proto::StopServerRequest& request) {
@@ -171,7 +173,8 @@ void Server::exit_server(Result<void> result) {
   }
   resumer_.cancel_resumption();
   // An eviction or a refusal must outlast the process. A start that fails on a path is neither.
-  if (!result && (host_ || (disks_.is_ownership_unconfirmed() && result.error().code != ErrorCode::kUnavailable))) {
+  if (!result && (host_ || (disks_.is_ownership_unconfirmed() &&
+                            result.error().code != ErrorCode::kUnavailable))) {
     journal_.discard_journal();
   }
   if (host_) {

@@ -18,8 +18,8 @@ struct SavedView {
   std::vector<proto::ViewRecord> records;
 };
 
-/// Rule R15: a write-ahead log of a server's ClusterView and registration, for its next process. The
-/// file is either complete or absent: an error removes it, and it is written again later.
+/// Rule R15: a write-ahead log of a server's ClusterView and registration, for its next process.
+/// The file is either complete or absent: an error removes it, and it is written again later.
 class ViewJournal {
  public:
   /// `file` may be null. It and `view` outlive this object.

@@ -127,7 +127,8 @@ def test_rolled_back_disk_does_not_serve_without_monitors(start_cluster):
     assert not is_completed(handle, cookie, 3 * STALL_SECONDS)
     cluster.start_processes("server-2")
     check_blocks(handle, NEW_BLOCK)
-    assert is_completed(handle, cookie, STALL_SECONDS) and buffer == NEW_BLOCK
+    assert is_completed(handle, cookie, STALL_SECONDS)
+    assert buffer == NEW_BLOCK
 
 
 def test_server_with_a_damaged_view_waits_for_the_monitors(start_cluster):

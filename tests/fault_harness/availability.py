@@ -39,10 +39,10 @@ class AvailabilityProbe:
                 self._lose_server,
                 self._lose_server_and_restart_gateway,
                 self._lose_control_plane,
-                self._restart_without_control_plane,
                 self._lose_two_servers,
                 self._lose_migration_holder,
                 self._lose_server_during_commands,
+                self._restart_without_control_plane,
             ]
         )
 

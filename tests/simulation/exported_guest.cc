@@ -36,7 +36,8 @@ bool ExportedGuest::is_idle() {
       block.pending_value.reset();
     }
   }
-  return std::ranges::none_of(blocks_, [](const Block& block) { return block.pending_value.has_value(); });
+  return std::ranges::none_of(blocks_,
+                              [](const Block& block) { return block.pending_value.has_value(); });
 }
 
 bool ExportedGuest::connect_client() {

@@ -25,7 +25,8 @@ class ExportedGuest {
   /// Attaches the volume to a new gateway by force, and returns the previous one's client.
   ReconnectingClient move_by_force();
 
-  /// Starts an operation on each idle block with `probability`, if the gateway accepts a connection.
+  /// Starts an operation on each idle block with `probability`, if the gateway accepts a
+  /// connection.
   void start_operations(OperationKind kind, double probability = 1);
   /// Returns whether every block completes such an operation within `timeout`.
   bool try_cover(OperationKind kind, Duration timeout);

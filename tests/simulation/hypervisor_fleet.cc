@@ -7,7 +7,8 @@
 
 namespace kobalt {
 
-HypervisorFleet::HypervisorFleet(Simulation& simulation, std::uint64_t size_bytes) : simulation_(simulation) {
+HypervisorFleet::HypervisorFleet(Simulation& simulation, std::uint64_t size_bytes)
+    : simulation_(simulation) {
   simulation_.cluster.get_operator().create_volume(volume_name_, size_bytes);
 }
 

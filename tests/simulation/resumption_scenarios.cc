@@ -323,7 +323,10 @@ void stop_server_before_outage(Scheduler& scheduler) {
 class OutageSchedule {
  public:
   explicit OutageSchedule(Simulation& simulation)
-      : simulation_(simulation), random_(simulation.random), guest_(simulation), snapshots_(simulation) {}
+      : simulation_(simulation),
+        random_(simulation.random),
+        guest_(simulation),
+        snapshots_(simulation) {}
 
   void run_outage() {
     // Otherwise the monitors may record a stop, or a registration whose reply is lost.

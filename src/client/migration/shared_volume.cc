@@ -181,8 +181,8 @@ void SharedVolume::run_step() {
     attacher_.get_meter().record_refusals(is_fenced() ? operations_.get_waiting_count() : 0);
     operations_.fail_waiting_operations(*final_error_);
   }
-  if ((is_shared() || !attachment_ || !is_writer() || is_fence_unresolved() || is_continued_) && !is_fenced() &&
-      state_ != State::kDetached && !watch_ && !watch_retry_timer_.is_pending()) {
+  if ((is_shared() || !attachment_ || !is_writer() || is_fence_unresolved() || is_continued_) &&
+      !is_fenced() && state_ != State::kDetached && !watch_ && !watch_retry_timer_.is_pending()) {
     send_watch();
   }
   if (is_waiting_for_attachment() && !fence_check_timer_.is_pending()) {

@@ -27,9 +27,9 @@ class ExportTable {
   void attach_export(const proto::VolumeInfo& target, const proto::AttachExportRequest& request,
                      Callback<proto::ExportInfo> callback);
 
-  /// Rule R14: serves an export from its checkpoint, without the monitors, unless it exists. That of
-  /// a volume is provisional. Fails with kUnavailable while a snapshot waits for a server's map, and
-  /// with kNotFound if there is no valid checkpoint.
+  /// Rule R14: serves an export from its checkpoint, without the monitors, unless it exists. That
+  /// of a volume is provisional. Fails with kUnavailable while a snapshot waits for a server's map,
+  /// and with kNotFound if there is no valid checkpoint.
   Result<void> serve_checkpoint(const ExportKey& key);
   /// Removes the export if it is provisional, and the checkpoint unless the export remains.
   void drop_unconfirmed_export(const ExportKey& key);

@@ -193,7 +193,8 @@ void detach_volume(ChangeDraft& draft, LeaseTable& leases,
                    const proto::DetachVolumeRequest& request) {
   if (request.probed_generation() != 0) {
     // Only a change needs the commit quorum.
-    if (const auto* probed = find_attachment(draft, request.volume_id(), request.probed_generation())) {
+    if (const auto* probed =
+            find_attachment(draft, request.volume_id(), request.probed_generation())) {
       draft.put_volume(proto::VolumeRecord(*probed));
     }
     return;
