@@ -39,6 +39,18 @@ Wrong guess: the position of the last reply to a client seemed enough. A replica
 whose commits no reply carries (`record_only_replies` in the model, `roll_back_disk_without_monitors` in the simulator). The store now
 reports every commit.
 
+## Numbers
+
+On a development build and a busy machine:
+
+| Run | Result |
+|---|---|
+| Three monitors stopped, then one gateway and two of six servers restarted | 200 of 200 chunks are readable |
+| Fault harness: the gateway and four of six servers restart without monitors and etcd | The longest request waits 3.6 s |
+| `random_monitor_outages`, seeds 1 to 440 | No violation |
+
+The journal's cost at 150,000 volumes, in tmpfs and in the time of a start, is not measured.
+
 ## What remains
 
 - **A reboot.** `resume_after_reboot` is the counterexample for servers. A acknowledges a write and loses it in the reboot. It merges from B
