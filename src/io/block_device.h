@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "io/block_cipher.h"
 
 namespace kobalt {
 
@@ -18,6 +19,9 @@ class BlockDevice {
 
   /// Returns true if a read is only a copy, so that caching the data would gain nothing.
   [[nodiscard]] virtual bool is_memory() const { return false; }
+
+  /// Returns null unless the device encrypts its blocks.
+  [[nodiscard]] virtual BlockCipher* get_cipher() const { return nullptr; }
   /// Returns false if operations are executed as they are submitted, so that none waits for
   /// another.
   [[nodiscard]] virtual bool has_queue() const { return true; }

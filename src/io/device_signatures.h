@@ -14,6 +14,8 @@ struct DeviceSignatures {
   std::string anywhere;
   /// The inode number if the device is a regular file, and otherwise 0.
   std::uint64_t file_id = 0;
+  /// See read_disk_serial.
+  std::string serial;
 };
 
 }  // namespace kobalt

@@ -249,7 +249,7 @@ TEST_F(DiskStoreTest, RefusesUnknownFormatVersionByNumber) {
   crash_process();
   const Buffer block = Buffer::allocate(kBlockBytes);
   disk.read_contents(0, block.get_span());
-  SpanWriter(block.get_span().subspan(kVersionOffset)).write_fixed(std::uint32_t{3});
+  SpanWriter(block.get_span().subspan(kVersionOffset)).write_fixed(std::uint32_t{4});
   SpanWriter(block.get_span().subspan(kLabelBytes))
       .write_fixed(compute_crc32c(block.get_span().first(kLabelBytes)));
   SimulatedDisk::Image image = disk.take_snapshot();
@@ -258,7 +258,7 @@ TEST_F(DiskStoreTest, RefusesUnknownFormatVersionByNumber) {
 
   const Error error = open_disk().error();
   EXPECT_EQ(error.code, ErrorCode::kFailedPrecondition);
-  EXPECT_THAT(error.message, HasSubstr("format_version=3"));
+  EXPECT_THAT(error.message, HasSubstr("format_version=4"));
 }
 
 TEST_F(DiskStoreTest, ReportsTruncatedDiskAsCorrupted) {

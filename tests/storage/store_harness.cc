@@ -6,15 +6,19 @@ void StoreHarness::restart_process() {
   crash_process();
   process_ = std::make_unique<Process>(scheduler);
   process_->device = disk.open_device(process_->loop);
-  process_->store =
-      DiskStore::create(process_->loop, *process_->device, options,
-                        [this](const Error& error) { process_->failures.push_back(error.code); });
+  BlockDevice& device =
+      cipher ? process_->encrypted_device.emplace(*process_->device, cipher) : *process_->device;
+  process_->store = DiskStore::create(process_->loop, device, options, [this](const Error& error) {
+    process_->failures.push_back(error.code);
+  });
 }
 
 Result<void> StoreHarness::format_disk(DiskFormat format) {
   restart_process();
+  DiskLabel label = kLabel;
+  label.is_encrypted = cipher != nullptr;
   return wait_for_result<void>(
-      [&](auto callback) { get_store().format_disk(kLabel, format, callback); });
+      [&](auto callback) { get_store().format_disk(label, format, callback); });
 }
 
 Result<void> StoreHarness::open_disk() {

@@ -5,6 +5,7 @@
 #include "sim/simulated_disk.h"
 #include "sim/test_support.h"
 #include "storage/disk_store.h"
+#include "storage/encrypted_device.h"
 
 namespace kobalt {
 
@@ -78,6 +79,8 @@ class StoreHarness {
   SimulatedDisk disk;
   /// Applies from the next restart.
   StoreOptions options;
+  /// The same. Null for a disk that is not encrypted.
+  std::shared_ptr<BlockCipher> cipher;
 
  private:
   struct Process {
@@ -85,6 +88,7 @@ class StoreHarness {
 
     SimulatedLoop loop;
     std::unique_ptr<BlockDevice> device;
+    std::optional<EncryptedDevice> encrypted_device;
     std::unique_ptr<DiskStore> store;
     std::vector<ErrorCode> failures;
   };

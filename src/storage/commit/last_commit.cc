@@ -68,7 +68,8 @@ bool LastCommit::correct_blocks(std::span<const BadBlock> bad_blocks) {
       // In format version 1, a commit with a commit hash has flushed its data before its log
       // blocks.
       block.is_bad = needs_commit_hash = true;
-    } else if (correct_flipped_bit(bytes, is_valid)) {
+    } else if (correct_flipped_bit(bytes, device_.get_stored_form(block.reference.address),
+                                   is_valid)) {
       needs_commit_hash |= !block.data_checksum || !block.reference.is_hashed;
     } else {
       return false;

@@ -62,7 +62,9 @@ Result<void> LogScanner::process_window(const VerifiedBlocks& window) {
     }
     const bool needs_correction = !block && !should_skip_damage_;
     if (needs_correction) {
-      block = correct_log_block(bytes, superblock_.format_id, next_offset_);
+      block = correct_log_block(
+          bytes, device_.get_stored_form(superblock_.geometry.get_log_address(next_offset_)),
+          superblock_.format_id, next_offset_);
     }
     if (needs_correction && !block && !end_read_error_ &&
         is_log_sector_damaged(bytes, superblock_.format_id, next_offset_,

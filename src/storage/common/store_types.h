@@ -16,6 +16,8 @@ struct DiskLabel {
   ServerId server_id = 0;
   /// Random, and different after every format.
   std::uint64_t disk_id = 0;
+  /// If set, the store must be opened through an EncryptedDevice.
+  bool is_encrypted = false;
 };
 
 /// The numeric values are stored. Release 0.1.0 opens only version 1.

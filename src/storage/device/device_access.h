@@ -55,6 +55,9 @@ class DeviceAccess {
 
   [[nodiscard]] std::uint64_t get_size_bytes() const { return device_.get_size_bytes(); }
   [[nodiscard]] bool is_memory() const { return device_.is_memory(); }
+  [[nodiscard]] StoredForm get_stored_form(BlockAddress address) const {
+    return {device_.get_cipher(), address};
+  }
   [[nodiscard]] bool has_queue() const { return device_.has_queue(); }
 
   /// Sets the seed of the hashes that read_verified checks.

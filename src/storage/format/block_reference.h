@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/content_hash.h"
+#include "io/block_cipher.h"
 #include "storage/format/layout.h"
 
 namespace kobalt::storage {
@@ -51,6 +52,36 @@ template <typename Predicate>
     }
   }
   return false;
+}
+
+/// How and where a block is stored.
+struct StoredForm {
+  /// Null on a device that does not encrypt.
+  BlockCipher* cipher = nullptr;
+  BlockAddress address = 0;
+  /// The prefix of the ciphertext in which the flipped bit can be.
+  std::size_t searched_bytes = kBlockBytes;
+};
+
+/// The same for one bit of the stored form. A flipped bit of ciphertext garbles 16 bytes.
+template <typename Predicate>
+[[nodiscard]] bool correct_flipped_bit(std::span<std::byte> block, StoredForm form,
+                                       Predicate is_valid) {
+  if (form.cipher == nullptr) {
+    return correct_flipped_bit(block, is_valid);
+  }
+  const std::uint64_t offset_bytes = form.address * kBlockBytes;
+  const Buffer stored = Buffer::allocate(block.size());
+  form.cipher->encrypt_blocks(offset_bytes, block, stored.get_span());
+  const auto decrypt_block = [&] {
+    form.cipher->decrypt_blocks(offset_bytes, stored.get_span(), block);
+  };
+  const bool is_corrected = correct_flipped_bit(stored.get_span().first(form.searched_bytes), [&] {
+    decrypt_block();
+    return static_cast<bool>(is_valid());
+  });
+  decrypt_block();
+  return is_corrected;
 }
 
 /// Returns a copy of `bytes`, padded with zeros to whole blocks.

@@ -10,6 +10,7 @@ namespace kobalt::storage {
 namespace {
 
 static_assert(std::has_unique_object_representations_v<LogBlockHeader>);
+static_assert(offsetof(LogBlockHeader, format_id) / 16 != offsetof(LogBlockHeader, offset) / 16);
 
 LogBlockHeader read_header(ByteSpan block) {
   LogBlockHeader header;
@@ -62,15 +63,23 @@ std::optional<LogBlock> decode_log_block(ByteSpan block, std::uint64_t format_id
   return LogBlock{header, block.subspan(sizeof(header), header.payload_bytes)};
 }
 
-std::optional<LogBlock> correct_log_block(std::span<std::byte> block, std::uint64_t format_id,
-                                          LogOffset offset) {
+std::optional<LogBlock> correct_log_block(std::span<std::byte> block, StoredForm form,
+                                          std::uint64_t format_id, LogOffset offset) {
   const LogBlockHeader header = read_header(block);
-  if (std::popcount(header.format_id ^ format_id) + std::popcount(header.offset ^ offset) > 1 ||
-      header.checksum == compute_log_block_checksum(block)) {
+  // The two fields lie in different units of the cipher, so one flipped bit spares one of them.
+  const bool may_be_expected_block =
+      form.cipher != nullptr
+          ? header.format_id == format_id || header.offset == offset
+          : std::popcount(header.format_id ^ format_id) + std::popcount(header.offset ^ offset) <=
+                1;
+  if (!may_be_expected_block || header.checksum == compute_log_block_checksum(block)) {
     return std::nullopt;
   }
+  if (header.format_id != format_id || header.offset != offset) {
+    form.searched_bytes = offsetof(LogBlockHeader, commit_id);
+  }
   const auto decode_block = [&] { return decode_log_block(block, format_id, offset); };
-  if (!correct_flipped_bit(block, decode_block) && header.payload_bytes <= kLogPayloadBytes) {
+  if (!correct_flipped_bit(block, form, decode_block) && header.payload_bytes <= kLogPayloadBytes) {
     std::ranges::fill(block.subspan(sizeof(header) + header.payload_bytes), std::byte{0});
   }
   return decode_block();

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/buffer.h"
+#include "storage/format/block_reference.h"
 #include "storage/format/layout.h"
 
 namespace kobalt::storage {
@@ -53,7 +54,7 @@ struct LogBlock {
 
 /// Like decode_log_block, for a `block` that is intact once its padding is zeroed or one
 /// bit is inverted, which this does. The commit hash must confirm the result.
-[[nodiscard]] std::optional<LogBlock> correct_log_block(std::span<std::byte> block,
+[[nodiscard]] std::optional<LogBlock> correct_log_block(std::span<std::byte> block, StoredForm form,
                                                         std::uint64_t format_id, LogOffset offset);
 
 /// Returns whether `block`, which correct_log_block has refused, belongs to `commit_id` and has all

@@ -12,6 +12,8 @@ namespace kobalt::storage {
 namespace {
 
 constexpr std::string_view kMagic = "KOBALTDS";
+/// An encrypted store has the structures of version 2, and this number, which 0.2.0 refuses.
+constexpr std::uint32_t kEncryptedVersion = 3;
 
 /// A copy fits in one sector, so that it cannot tear. Its label has a checksum of its own.
 struct DecodedCopy {
@@ -32,7 +34,10 @@ DecodedCopy decode_copy(ByteSpan block) {
   Superblock& superblock = copy.superblock;
   copy.has_magic = to_string_view(reader.read_bytes(kMagic.size())) == kMagic;
   copy.format_version = reader.read_fixed<std::uint32_t>();
-  superblock.format = static_cast<DiskFormat>(copy.format_version & 0xffU);
+  superblock.label.is_encrypted = copy.format_version == kEncryptedVersion;
+  superblock.format = superblock.label.is_encrypted
+                          ? DiskFormat::kVersion2
+                          : static_cast<DiskFormat>(copy.format_version & 0xffU);
   superblock.label.cluster_id = reader.read_fixed<ClusterId>();
   superblock.label.server_id = reader.read_fixed<ServerId>();
   superblock.label.disk_id = reader.read_fixed<std::uint64_t>();
@@ -89,7 +94,8 @@ Buffer encode_superblock(const Superblock& superblock) {
     writer.write_fixed(compute_crc32c(block.get_span().first(writer.get_offset_bytes())));
   };
   writer.write_bytes(to_byte_span(kMagic));
-  writer.write_fixed(static_cast<std::uint32_t>(superblock.format));
+  writer.write_fixed(superblock.label.is_encrypted ? kEncryptedVersion
+                                                   : static_cast<std::uint32_t>(superblock.format));
   writer.write_fixed(superblock.label.cluster_id);
   writer.write_fixed(superblock.label.server_id);
   writer.write_fixed(superblock.label.disk_id);
@@ -132,9 +138,9 @@ Result<Superblock> decode_superblock(ByteSpan header, std::uint64_t disk_bytes, 
                           ? "the labels in both superblocks fail their checksums"
                           : "the disk holds data that is not a Kobalt store");
   }
-  if (copy->format_version != 1 && copy->format_version != 2) {
+  if (copy->format_version < 1 || copy->format_version > kEncryptedVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the disk has format_version={}, and this program supports only 1 and 2",
+                      "the disk has format_version={}, and this program supports only 1 to 3",
                       copy->format_version);
   }
   label = copy->superblock.label;
