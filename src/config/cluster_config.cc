@@ -1,5 +1,6 @@
 #include "config/cluster_config.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
@@ -74,6 +75,15 @@ Result<std::string> parse_absolute_path(const toml::node& node) {
   return path;
 }
 
+Result<std::string> parse_public_key(const std::string& digits) {
+  constexpr std::size_t kDigitCount = 64;
+  if (digits.size() != kDigitCount ||
+      digits.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "expected {} hexadecimal digits", kDigitCount);
+  }
+  return absl::HexStringToBytes(digits);
+}
+
 bool is_host_and_port(std::string_view address) {
   const std::optional<HostPort> parsed = parse_host_port(address);
   return parsed && parsed->port != 0 && address.find_first_of("/, ") == std::string_view::npos;
@@ -141,13 +151,16 @@ Result<void> apply_setting(ClusterConfig& config, std::string_view key, const to
   if (key == "tls") {
     return assign_value(config.is_tls_enabled, parse_boolean(node));
   }
+  if (key == "disk_recovery_public_key") {
+    return assign_value(config.recovery_public_key, parse_string(node).and_then(parse_public_key));
+  }
   if (key == "credential_directory") {
     return assign_value(config.credential_directory, parse_absolute_path(node));
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "unknown key; the keys are cluster_id, monitor_addresses, etcd_endpoints, "
                     "partition_count, rebuild_delay, runtime_directory, gateway_name, site, "
-                    "trust_flushes, tls and credential_directory");
+                    "trust_flushes, tls, disk_recovery_public_key and credential_directory");
 }
 
 toml::array make_array(const std::vector<std::string>& strings) {
@@ -297,6 +310,9 @@ std::string format_cluster_config(const ClusterConfig& config) {
   }
   if (config.trusts_flushes) {
     table.insert("trust_flushes", true);
+  }
+  if (!config.recovery_public_key.empty()) {
+    table.insert("disk_recovery_public_key", absl::BytesToHexString(config.recovery_public_key));
   }
   if (!config.credential_directory.empty()) {
     table.insert("credential_directory", config.credential_directory);

@@ -36,6 +36,8 @@ struct ClusterConfig {
   bool is_tls_enabled = true;
   /// Holds this machine's secrets. Defaults to `credentials` beside the configuration file.
   std::string credential_directory;
+  /// If not empty, monitors make a new cluster encrypt its disks. See proto::DiskEncryption.
+  std::string recovery_public_key;
 
   /// Above 0, `monitor_addresses` and `etcd_endpoints` are those that this machine has learned from
   /// the cluster, and `superseded_addresses` are the monitors in the file.

@@ -106,6 +106,13 @@ Result<void> write_durable_file(const std::filesystem::path& path, std::string_v
   });
 }
 
+Result<void> create_private_directory(const std::filesystem::path& path) {
+  if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    return make_file_error("create", path);
+  }
+  return flush_parent_directory(path);
+}
+
 Result<void> write_private_file(const std::filesystem::path& path, std::string_view text) {
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));

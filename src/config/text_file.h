@@ -25,4 +25,7 @@ Result<std::string> read_private_file(const std::filesystem::path& path);
 /// Like write_text_file, but the file has mode 0600 from its creation and is flushed to the disk.
 Result<void> write_private_file(const std::filesystem::path& path, std::string_view text);
 
+/// Durably creates a directory with mode 0700, unless it exists.
+Result<void> create_private_directory(const std::filesystem::path& path);
+
 }  // namespace kobalt

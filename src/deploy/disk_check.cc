@@ -16,6 +16,7 @@
 
 #include "base/shell_word.h"
 #include "base/units.h"
+#include "deploy/disk_serial.h"
 #include "io/file_block_device.h"
 #include "io/file_descriptor.h"
 #include "storage/format/superblock.h"
@@ -189,6 +190,9 @@ Result<DeviceSignatures> find_device_signatures(const std::string& path) {
       signatures && ::stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
     signatures->file_id = status.st_ino;
   }
+  if (signatures) {
+    signatures->serial = read_disk_serial(path);
+  }
   return signatures;
 }
 
@@ -245,12 +249,16 @@ Result<void> check_disks(LinuxEventLoop& loop, const std::vector<std::string>& p
   return {};
 }
 
-Result<void> check_no_signature(const std::string& path) {
+DiskLabel read_disk_label(const std::string& path) {
   std::string header(Geometry::kHeaderBlocks * kBlockBytes, '\0');
   std::ifstream(path, std::ios::binary).read(header.data(), std::ssize(header));
   DiskLabel label;
   std::ignore = storage::decode_superblock(to_byte_span(header), UINT64_MAX, label);
-  if (label.cluster_id != 0) {
+  return label;
+}
+
+Result<void> check_no_signature(const std::string& path) {
+  if (const DiskLabel label = read_disk_label(path); label.cluster_id != 0) {
     return make_error(ErrorCode::kFailedPrecondition, "it is a disk of Kobalt server {}",
                       label.server_id);
   }

@@ -26,6 +26,9 @@ Result<std::optional<DiskLabel>> identify_disk(LinuxEventLoop& loop, BlockDevice
 Result<void> check_disks(LinuxEventLoop& loop, const std::vector<std::string>& paths,
                          ClusterId cluster_id, ServerId server_id);
 
+/// Returns an empty label if the device has none, or cannot be read.
+DiskLabel read_disk_label(const std::string& path);
+
 /// Fails, naming what it finds, if the device has a Kobalt label, a file system, a partition table
 /// or another known signature.
 Result<void> check_no_signature(const std::string& path);

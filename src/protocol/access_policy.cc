@@ -13,6 +13,7 @@
 #include "protocol/messages/commit_methods.h"
 #include "protocol/messages/content_id_methods.h"
 #include "protocol/messages/dashboard_methods.h"
+#include "protocol/messages/disk_key_methods.h"
 #include "protocol/messages/disk_methods.h"
 #include "protocol/messages/forwarding_methods.h"
 #include "protocol/messages/gateway_methods.h"
@@ -184,6 +185,9 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kDeleteAbandonedCopies.id, kAdmins},
     {kListDisks.id, kAdmins | kServers},
     {kSetDiskGoal.id, kAdmins},
+    {kSetDiskEncryption.id, kAdmins},
+    {kListDiskKeys.id, kAdmins | kServers},
+    {kForgetKeyCopies.id, kAdmins},
     {kRecoverCluster.id, kAdmins},
     {kStartCheck.id, kAdmins},
     {kStartScrub.id, kAdmins},

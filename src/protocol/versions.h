@@ -42,6 +42,7 @@ enum class Feature : std::uint8_t {
   kMaintenanceReservations,
   kSites,
   kResumption,
+  kDiskEncryption,
 };
 
 constexpr ClusterVersion get_required_version(Feature feature) {
@@ -59,6 +60,7 @@ constexpr ClusterVersion get_required_version(Feature feature) {
     case Feature::kMaintenanceReservations:
     case Feature::kSites:
     case Feature::kResumption:
+    case Feature::kDiskEncryption:
       return ClusterVersion::kVersion3;
   }
   return kCurrentVersion;
