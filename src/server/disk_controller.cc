@@ -45,6 +45,7 @@ void DiskController::follow_disks() {
 void DiskController::apply_orders(const proto::DiskOrders& orders) {
   follow_salvage_order(orders.salvage());
   balancer_.apply_orders(orders);
+  components_.disks.apply_key_orders(orders.keys());
   apply_directives(orders);
   context_.peers.set_given_up_peers(
       {orders.given_up_server_ids().begin(), orders.given_up_server_ids().end()});
@@ -92,7 +93,8 @@ void DiskController::apply_directives(const proto::DiskOrders& orders) {
     }
   }
   for (const proto::DiskDirective& directive : orders.directives()) {
-    if (directive.goal() != proto::DISK_GOAL_REMOVE) {
+    if (directive.goal() != proto::DISK_GOAL_REMOVE &&
+        directive.goal() != proto::DISK_GOAL_ENCRYPT) {
       continue;
     }
     const proto::DiskHeartbeat heartbeat = build_heartbeat(false);
@@ -101,7 +103,9 @@ void DiskController::apply_directives(const proto::DiskOrders& orders) {
     if (report != heartbeat.disks().end() && report->partition_count() == 0 &&
         (!report->is_registered() ||
          absl::c_linear_search(orders.released_disk_ids(), directive.disk_id()))) {
-      components_.disks.remove_path(report->path());
+      directive.goal() == proto::DISK_GOAL_REMOVE
+          ? components_.disks.remove_path(report->path())
+          : components_.disks.close_for_conversion(directive.disk_id());
     }
   }
 }
@@ -128,6 +132,9 @@ proto::DiskHeartbeat DiskController::build_heartbeat(bool is_report_current) con
     const std::size_t remainder =
         is_mutated("r10_release_one_of_several_disks") ? 0 : absent_reports.size() - 1;
     report->set_partition_count((missing_count + remainder) / absent_reports.size());
+  }
+  if (auto keys = components_.disks.get_keys().build_heartbeat()) {
+    *heartbeat.mutable_keys() = std::move(*keys);
   }
   heartbeat.set_is_balancing(balancer_.is_balancing() || components_.disks.needs_registration());
   if (is_report_current && is_salvage_step_complete()) {

@@ -22,6 +22,7 @@
 #include "metrics/metrics_writer.h"
 #include "protocol/rpc/memory_budget.h"
 #include "security/cluster_runtime.h"
+#include "security/key_store.h"
 #include "security/machine_agent.h"
 #include "security/secret.h"
 #include "server/disk/position_file.h"
@@ -275,6 +276,7 @@ Result<void> run_server(Arguments arguments) {
   options.machine_id = read_machine_id();
   generate_random_bytes(std::as_writable_bytes(std::span(&options.position_key, 1)));
   configure_path_file(*config, options);
+  options.key_store = open_key_directory(get_key_directory(*config, options.server_id));
   options.open_position_file = std::bind_front(open_position_file, config->runtime_directory);
   options.view_file = JournalFile::create(
       std::filesystem::path(config->runtime_directory) / ".positions" /

@@ -12,12 +12,14 @@
 #include "io/block_device.h"
 #include "io/device_signatures.h"
 #include "io/remote_loop.h"
+#include "security/secret.h"
 #include "storage/disk_store.h"
 
 namespace kobalt {
 
 struct ConnectionLoop;
 class JournalFile;
+class KeyStore;
 class PositionFile;
 
 inline constexpr std::size_t kMaxDiskCount = 255;
@@ -42,6 +44,13 @@ struct ServerOptions {
       [](const std::string& /*encoded*/) {};
   /// What `save_path_changes` last received in an earlier process.
   std::string saved_path_changes;
+  /// Null if the server cannot encrypt disks. Its methods run on another thread.
+  std::shared_ptr<KeyStore> key_store;
+  std::function<Secret()> generate_disk_key = [] {
+    Secret disk_key;
+    generate_random_bytes(disk_key);
+    return disk_key;
+  };
   /// Returns null if the machine cannot keep that disk's position across processes.
   std::function<std::shared_ptr<PositionFile>(std::uint64_t disk_id)> open_position_file =
       [](std::uint64_t /*disk_id*/) { return nullptr; };

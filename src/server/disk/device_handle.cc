@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "security/xts_cipher.h"
 #include "server/disk/remote_store.h"
 #include "storage/device/superblock_io.h"
 
@@ -48,18 +49,26 @@ DeviceHandle::DeviceHandle(EventLoop& main_loop, const ServerOptions& options,
 DeviceHandle::~DeviceHandle() {
   run_on_disk_loop([this] {
     label_access_.reset();
+    eraser_.reset();
+    encrypted_device_.reset();
     fenced_device_.reset();
     device_.reset();
   });
 }
 
-std::unique_ptr<DiskStore> DeviceHandle::create_store(DiskStore::FailureHandler failure_handler) {
-  if (remote_loop_ == nullptr) {
-    return DiskStore::create(disk_loop_, *fenced_device_, options_.store,
-                             std::move(failure_handler));
+std::unique_ptr<DiskStore> DeviceHandle::create_store(const std::optional<Secret>& disk_key,
+                                                      DiskStore::FailureHandler failure_handler) {
+  BlockDevice* device = fenced_device_.get();
+  if (disk_key) {
+    run_on_disk_loop([&] {
+      device = &encrypted_device_.emplace(*fenced_device_, std::make_shared<XtsCipher>(*disk_key));
+    });
   }
-  return create_remote_store(*remote_loop_, *fenced_device_, options_.store,
-                             std::move(failure_handler), pending_operation_count_);
+  if (remote_loop_ == nullptr) {
+    return DiskStore::create(disk_loop_, *device, options_.store, std::move(failure_handler));
+  }
+  return create_remote_store(*remote_loop_, *device, options_.store, std::move(failure_handler),
+                             pending_operation_count_);
 }
 
 void DeviceHandle::read_label(Callback<DiskLabel> callback) {
@@ -81,6 +90,15 @@ void DeviceHandle::acquire_device(bool is_takeover, Callback<void> callback) {
         is_takeover, [this, callback = std::move(callback)](const Result<void>& result) mutable {
           run_on_main_loop(std::bind_front(std::move(callback), result));
         });
+  });
+}
+
+void DeviceHandle::erase_device(Callback<void> callback) {
+  run_on_disk_loop([&] {
+    eraser_.emplace(*fenced_device_,
+                    [this, callback = std::move(callback)](const Result<void>& result) mutable {
+                      run_on_main_loop(std::bind_front(std::move(callback), result));
+                    });
   });
 }
 

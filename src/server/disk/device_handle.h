@@ -8,9 +8,11 @@
 #include <string>
 
 #include "base/lifetime.h"
+#include "server/disk/device_eraser.h"
 #include "server/disk/fenced_device.h"
 #include "server/server_options.h"
 #include "storage/device/device_access.h"
+#include "storage/encrypted_device.h"
 
 namespace kobalt {
 
@@ -27,8 +29,10 @@ class DeviceHandle {
                                                            Task takeover_handler);
   ~DeviceHandle();
 
-  /// As DiskStore::create. The handle outlives the store.
-  std::unique_ptr<DiskStore> create_store(DiskStore::FailureHandler failure_handler);
+  /// As DiskStore::create. The handle outlives the store. With `disk_key`, the store is encrypted.
+  /// Requires that no earlier store exists.
+  std::unique_ptr<DiskStore> create_store(const std::optional<Secret>& disk_key,
+                                          DiskStore::FailureHandler failure_handler);
 
   /// Writes nothing. Fails as DiskStore::open_disk does, but a damaged store has its label.
   /// Requires a device that is large enough for a store.
@@ -36,6 +40,9 @@ class DeviceHandle {
 
   /// See FencedDevice.
   void acquire_device(bool is_takeover, Callback<void> callback);
+
+  /// See DeviceEraser. Requires that no store exists.
+  void erase_device(Callback<void> callback);
 
   // See WatchedDevice.
   [[nodiscard]] std::uint64_t get_size_bytes() const;
@@ -64,7 +71,9 @@ class DeviceHandle {
   std::unique_ptr<WatchedDevice> device_;
   /// The stores write through this.
   std::unique_ptr<FencedDevice> fenced_device_;
-  /// These two belong to the disk's loop.
+  /// These four belong to the disk's loop.
+  std::optional<EncryptedDevice> encrypted_device_;
+  std::optional<DeviceEraser> eraser_;
   std::optional<storage::DeviceAccess> label_access_;
   DiskLabel label_;
   std::size_t pending_operation_count_ = 0;

@@ -5,6 +5,7 @@
 
 #include "base/mutation.h"
 #include "base/utf8.h"
+#include "server/disk/key_ring.h"
 #include "server/disk/partition_bitmap.h"
 #include "server/disk/position_file.h"
 
@@ -39,6 +40,10 @@ std::uint64_t Disk::get_formattable_bytes() const {
   return is_unused && signatures_ && signatures_->anywhere.empty() ? size_bytes_ : 0;
 }
 
+bool Disk::needs_erasure() const {
+  return status_ == DiskStatus::kFailed && !is_encrypted() && context_.keys.is_enabled();
+}
+
 bool Disk::can_salvage(PartitionId partition_id) const {
   // A record without incarnations was lost, and says nothing about the partitions.
   return (status_ == DiskStatus::kFailed || status_ == DiskStatus::kReadOnly) && is_readable_ &&
@@ -61,6 +66,9 @@ proto::DiskReport Disk::build_report() const {
   proto::DiskReport report;
   report.set_disk_id(disk_id_);
   report.set_path(path_);
+  report.set_is_encrypted(is_encrypted() && status_ != DiskStatus::kBlank);
+  report.set_serial(signatures_ ? signatures_->serial : "");
+  report.set_is_erasing(is_erasing_);
   report.set_capacity_bytes(state.capacity_bytes());
   report.set_used_bytes(state.used_bytes());
   if (is_serving_) {
@@ -99,6 +107,9 @@ std::string Disk::describe_defect() const {
 }
 
 void Disk::close_disk(const Error& reason) {
+  if (is_erasing_) {
+    device_->disconnect_device();
+  }
   if (is_closed()) {
     return;
   }

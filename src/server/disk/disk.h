@@ -32,17 +32,21 @@ enum class OpenMode : std::uint8_t {
   kProbe,
   /// Formats the device if it is still the same blank or failed one.
   kFormat,
+  /// Overwrites the device with zeros if it is still the same failed one.
+  kErase,
   /// Opens a failed disk too: as *reinstated* if its store is intact, and otherwise read-only.
   kSalvage,
 };
 
 class Disk;
+class KeyRing;
 
 /// What the disks of one server share.
 struct DiskContext {
   EventLoop& loop;
   ClusterId cluster_id;
   const ServerOptions& options;
+  KeyRing& keys;
   /// Whether the disks may hold what release 0.1.0 cannot read.
   bool is_finalized = false;
   /// Whether copies become unverified: flushes are not trusted, and the cluster has that feature.
@@ -55,6 +59,8 @@ struct DiskContext {
   bool is_ownership_unconfirmed = false;
   /// Returns the disk for which Disk::is_using holds, or null.
   std::function<const Disk*(std::uint64_t disk_id)> find_user;
+  /// Whether the disk has left the server for good. See Registration.retired_disk_ids.
+  std::function<bool(std::uint64_t disk_id)> is_retired;
   /// Judges a disk whose store has just opened. kCorrupted fails it; other errors keep it offline.
   std::function<Result<void>(const Disk&)> check_disk;
   /// Runs when a disk has closed, and after each attempt to open one.
@@ -93,6 +99,11 @@ class Disk {
   }
   /// Returns the device's size if OpenMode::kFormat would format it, and otherwise 0.
   [[nodiscard]] std::uint64_t get_formattable_bytes() const;
+  [[nodiscard]] bool is_encrypted() const { return label_.is_encrypted; }
+  /// Whether it is failed, and has unencrypted data that must not remain in an encrypted store.
+  [[nodiscard]] bool needs_erasure() const;
+  /// Whether this process has made the device blank.
+  [[nodiscard]] bool was_erased() const { return was_erased_; }
   /// Whether a failed or read-only disk may hold a readable copy of the partition.
   [[nodiscard]] bool can_salvage(PartitionId partition_id) const;
   /// For a disk that is not open, returns the last known state.
@@ -168,9 +179,12 @@ class Disk {
   void acquire_device();
   void open_store(const Result<void>& acquired);
   void handle_opened(const Result<void>& result);
+  void adopt_label();
   void handle_unusable(DiskStatus status, const Error& reason, bool is_store_intact);
   void activate_store(const Result<void>& result);
   void format_device();
+  void create_empty_store(const Result<void>& key_saved);
+  void handle_erased(const Result<void>& result);
   void handle_salvaged(const Result<void>& result);
   void reinstate_disk();
   void check_position_file();
@@ -209,6 +223,10 @@ class Disk {
   Result<DeviceSignatures> signatures_;
   /// Nonzero while that attempt has a store.
   std::uint64_t opening_disk_id_ = 0;
+  /// The id of a key whose store has not opened yet. A repeated format uses it again.
+  std::uint64_t unused_key_id_ = 0;
+  bool is_erasing_ = false;
+  bool was_erased_ = false;
 
   /// The first one is running.
   std::deque<std::pair<OpenMode, Task>> open_requests_;

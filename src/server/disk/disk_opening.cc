@@ -4,6 +4,7 @@
 
 #include "base/utf8.h"
 #include "server/disk/disk.h"
+#include "server/disk/key_ring.h"
 #include "server/disk/position_file.h"
 #include "server/disk/rollback_check.h"
 #include "storage/format/superblock.h"
@@ -62,7 +63,11 @@ Callback<void> Disk::continue_with(Step step) {
 
 void Disk::create_store() {
   position_file_.reset();
-  store_ = device_->create_store([this](const Error& error) {
+  store_.reset();
+  const std::optional<Secret> disk_key =
+      is_encrypted() ? context_.keys.find_key(label_.disk_id) : std::nullopt;
+  KOBALT_CHECK(disk_key.has_value() == is_encrypted());
+  store_ = device_->create_store(disk_key, [this](const Error& error) {
     is_store_active_ = false;
     device_->disconnect_device();
     close_disk(error);
@@ -159,6 +164,13 @@ void Disk::check_ownership(const Result<void>& label_read) {
                                context_.cluster_id)});
   } else if (open_requests_.front().first == OpenMode::kInspect) {
     abort_opening(DiskStatus::kOffline, {ErrorCode::kTimeout, "the server waits for a monitor"});
+  } else if (is_encrypted() && !context_.keys.find_key(label_.disk_id) &&
+             !context_.is_retired(label_.disk_id)) {
+    abort_opening(DiskStatus::kOffline,
+                  {ErrorCode::kUnavailable,
+                   fmt::format("it is encrypted, and this machine lacks its key; run `kobalt disk "
+                               "key restore --server {} --recovery-key FILE` there",
+                               context_.options.server_id)});
   } else {
     acquire_device();
   }
@@ -186,8 +198,23 @@ void Disk::open_store(const Result<void>& acquired) {
     abort_opening(DiskStatus::kOffline, acquired.error());
     return;
   }
+  if (is_encrypted() && !context_.keys.find_key(label_.disk_id)) {
+    adopt_label();
+    record_.Clear();
+    handle_unusable(DiskStatus::kFailed, {ErrorCode::kCorrupted, "its key has been destroyed"},
+                    false);
+    return;
+  }
   create_store();
   store_->open_disk(continue_with(&Disk::handle_opened));
+}
+
+void Disk::adopt_label() {
+  if (std::exchange(disk_id_, label_.disk_id) != label_.disk_id) {
+    // The request was meant for another disk.
+    open_requests_.front().first = OpenMode::kProbe;
+    goal_ = proto::DISK_GOAL_USE;
+  }
 }
 
 void Disk::handle_opened(const Result<void>& result) {
@@ -201,11 +228,7 @@ void Disk::handle_opened(const Result<void>& result) {
                   {ErrorCode::kIoError, "its label changed while it was being opened"});
     return;
   }
-  if (std::exchange(disk_id_, label.disk_id) != label.disk_id) {
-    // The request was meant for another disk.
-    open_requests_.front().first = OpenMode::kProbe;
-    goal_ = proto::DISK_GOAL_USE;
-  }
+  adopt_label();
   if (!result || !record_.ParseFromString(std::string(store_->get_owner_record()))) {
     handle_unusable(
         DiskStatus::kFailed,
@@ -227,9 +250,14 @@ void Disk::handle_opened(const Result<void>& result) {
 void Disk::handle_unusable(DiskStatus status, const Error& reason, bool is_store_intact) {
   const OpenMode mode = status == status_ ? open_requests_.front().first : OpenMode::kProbe;
   set_closed(status, reason);
-  if (mode == OpenMode::kFormat && get_formattable_bytes() > 0) {
+  if (mode == (needs_erasure() ? OpenMode::kErase : OpenMode::kFormat) &&
+      get_formattable_bytes() > 0) {
     store_.reset();
     format_device();
+  } else if (status == DiskStatus::kFailed && is_encrypted() &&
+             !context_.keys.find_key(label_.disk_id)) {
+    is_readable_ = false;
+    abort_opening(status, reason);
   } else if (status == DiskStatus::kFailed && !is_store_intact) {
     create_store();
     store_->salvage_disk(continue_with(&Disk::handle_salvaged));
@@ -246,16 +274,49 @@ void Disk::format_device() {
     step_timer_.start(kIdlePollInterval, [this] { format_device(); });
     return;
   }
+  if (needs_erasure()) {
+    spdlog::info("erasing the unencrypted data of disk {}", path_);
+    is_erasing_ = true;
+    device_->erase_device(continue_with(&Disk::handle_erased));
+  } else if (context_.keys.is_enabled()) {
+    if (unused_key_id_ == 0 || !context_.keys.find_key(unused_key_id_)) {
+      unused_key_id_ = context_.keys.create_key(signatures_->serial);
+    }
+    context_.keys.save_keys(lifetime_.guard(continue_with(&Disk::create_empty_store)));
+  } else {
+    create_empty_store({});
+  }
+}
+
+void Disk::handle_erased(const Result<void>& result) {
+  is_erasing_ = false;
+  was_erased_ = result.has_value();
+  is_readable_ = false;
+  if (result) {
+    abort_opening(DiskStatus::kBlank, {ErrorCode::kNotFound, "the disk is blank"});
+  } else {
+    abort_opening(DiskStatus::kOffline, result.error());
+  }
+}
+
+void Disk::create_empty_store(const Result<void>& key_saved) {
+  if (!key_saved) {
+    abort_opening(DiskStatus::kOffline,
+                  {ErrorCode::kIoError, "its key cannot be saved: " + key_saved.error().message});
+    return;
+  }
   spdlog::info("formatting disk {}", path_);
   record_.Clear();
-  disk_id_ = opening_disk_id_ = context_.loop.generate_random() | 1U;
+  const bool has_key = context_.keys.is_enabled();
+  disk_id_ = opening_disk_id_ = has_key ? unused_key_id_ : context_.loop.generate_random() | 1U;
+  label_ = {context_.cluster_id, context_.options.server_id, disk_id_, has_key};
   goal_ = proto::DISK_GOAL_USE;
   recent_outage_count_ = status_ == DiskStatus::kBlank ? 0 : recent_outage_count_;
   create_store();
-  store_->format_disk(
-      {context_.cluster_id, context_.options.server_id, disk_id_},
-      context_.options.keeps_first_disk_format ? DiskFormat::kVersion1 : DiskFormat::kVersion2,
-      continue_with(&Disk::activate_store));
+  store_->format_disk(label_,
+                      context_.options.keeps_first_disk_format && !has_key ? DiskFormat::kVersion1
+                                                                           : DiskFormat::kVersion2,
+                      continue_with(&Disk::activate_store));
 }
 
 void Disk::handle_salvaged(const Result<void>& result) {
@@ -314,6 +375,8 @@ void Disk::activate_store(const Result<void>& result) {
     return;
   }
   check_position_file();
+  unused_key_id_ = 0;
+  was_erased_ = false;
   used_file_id_ = signatures_ ? signatures_->file_id : 0;
   used_size_bytes_ = size_bytes_;
   status_ = DiskStatus::kOpen;

@@ -21,6 +21,10 @@ Error make_rollback_error() {
   return {ErrorCode::kCorrupted, "it has lost writes that it had confirmed"};
 }
 
+Error make_conversion_error() {
+  return {ErrorCode::kCorrupted, "it is not encrypted, and is erased once nothing on it is needed"};
+}
+
 /// `action` is callable as (Disk*, Task done).
 template <typename Action>
 void run_on_disks(const DiskList& disks, Action action, Task done) {
@@ -43,10 +47,13 @@ void open_disks(const DiskList& disks, OpenMode mode, Task done) {
 DiskSet::DiskSet(EventLoop& loop, ClusterId cluster_id, const ServerOptions& options,
                  ClusterView& view, std::function<void()> change_handler)
     : view_(view),
+      keys_(loop, options),
       context_{.loop = loop,
                .cluster_id = cluster_id,
                .options = options,
+               .keys = keys_,
                .find_user = [this](std::uint64_t disk_id) { return find_user(disk_id); },
+               .is_retired = [this](std::uint64_t disk_id) { return is_retired(disk_id); },
                .check_disk = [this](const Disk& disk) { return check_disk(disk); },
                .handle_change = std::move(change_handler)},
       maintenance_timer_(loop) {
@@ -137,7 +144,16 @@ const Disk* DiskSet::find_failed_disk() const {
   return failed == disks_.end() ? nullptr : *failed;
 }
 
+bool DiskSet::is_retired(std::uint64_t disk_id) const {
+  return absl::c_linear_search(registration_.retired_disk_ids(), disk_id) ||
+         (has_registration_ && keys_.is_erased(disk_id) && find_registered(disk_id) == nullptr);
+}
+
 bool DiskSet::may_format(const Disk& disk) const {
+  return !disk.needs_erasure() && may_overwrite(disk);
+}
+
+bool DiskSet::may_overwrite(const Disk& disk) const {
   if (disk.get_formattable_bytes() == 0 || !is_listed(disk)) {
     return false;
   }
@@ -270,7 +286,32 @@ Result<void> DiskSet::check_disk(const Disk& disk) {
     return make_error(ErrorCode::kCorrupted,
                       "its copies are outdated; it is erased once they are fully replicated");
   }
+  const bool has_left =
+      verdict == RollbackVerdict::kUnregistered || released_disk_ids_.contains(disk.get_disk_id());
+  if (has_left && keys_.is_enabled() && !disk.is_encrypted()) {
+    return tl::unexpected(make_conversion_error());
+  }
+  if (is_retired(disk.get_disk_id()) && !is_mutated("keys_retired_disk_registers")) {
+    return make_error(ErrorCode::kCorrupted, "it has left the server, and gets a new key");
+  }
   return {};
+}
+
+void DiskSet::apply_key_orders(proto::KeyOrders orders) {
+  auto& disk_ids = *orders.mutable_disk_ids_to_erase();
+  const auto is_in_use = [this](std::uint64_t disk_id) {
+    return find_registered(disk_id) != nullptr || find_user(disk_id) != nullptr;
+  };
+  disk_ids.erase(std::remove_if(disk_ids.begin(), disk_ids.end(), is_in_use), disk_ids.end());
+  keys_.apply_orders(orders);
+}
+
+void DiskSet::close_for_conversion(std::uint64_t disk_id) {
+  for (Disk* disk : select_open_disks(disks_)) {
+    if (disk->get_disk_id() == disk_id && !disk->is_encrypted() && keys_.is_enabled()) {
+      disk->close_disk(make_conversion_error());
+    }
+  }
 }
 
 void DiskSet::learn_paths(const proto::DiskPaths& paths) {
@@ -422,7 +463,9 @@ void DiskSet::maintain_disks() {
     } else if (!is_listed(*disk) && !has_absent_disk()) {
       disk->release_device();
     } else if (disk->is_probe_due()) {
-      disk->open_disk(OpenMode::kProbe, [] {});
+      const bool may_erase = has_registration_ && disk->needs_erasure() && may_overwrite(*disk) &&
+                             find_registered(disk->get_disk_id()) == nullptr;
+      disk->open_disk(may_erase ? OpenMode::kErase : OpenMode::kProbe, [] {});
     }
   }
 }
@@ -461,6 +504,7 @@ void DiskSet::adopt_later_registration(const Disk& disk) {
 
 void DiskSet::set_registration(proto::Registration registration) {
   registration_ = std::move(registration);
+  keys_.learn_recovery_key(registration_.recovery_public_key());
   for (const Disk* disk : select_open_disks(disks_)) {
     adopt_later_registration(*disk);
   }
@@ -490,14 +534,15 @@ void DiskSet::prepare_disks(Task done) {
       continue;
     }
     // If all disks failed together, the cause is the controller or a restore, and not each disk.
-    if (disk->get_status() == DiskStatus::kFailed && !have_all_failed && context_.is_finalized) {
+    if (disk->get_status() == DiskStatus::kFailed && !have_all_failed && context_.is_finalized &&
+        disk->get_error().message != make_conversion_error().message) {
       defects_[disk->get_index()] = disk->get_error().message;
     }
   }
   const DiskList unneeded =
       select_disks(disks_, [&](const Disk* disk) { return may_format(*disk); });
   for (const Disk* disk : unneeded) {
-    if (disk->get_status() == DiskStatus::kBlank) {
+    if (disk->get_status() == DiskStatus::kBlank && !disk->was_erased()) {
       defects_.erase(disk->get_index());
     }
   }
@@ -549,6 +594,12 @@ void DiskSet::finish_registration(const proto::RegisterServerRequest& request) {
   is_registered_ = true;
   registration_.clear_recovered_incarnation();
   registration_.set_incarnation(request.incarnation());
+  for (const proto::DiskState& state : registration_.disks()) {
+    if (keys_.is_enabled() &&
+        std::ranges::count(request.disks(), state.disk_id(), &proto::DiskState::disk_id) == 0) {
+      registration_.add_retired_disk_ids(state.disk_id());
+    }
+  }
   *registration_.mutable_disks() = request.disks();
   *registration_.mutable_disk_paths() = request.disk_paths();
   released_disk_ids_.clear();

@@ -8,6 +8,7 @@
 #include "protocol/messages/server.pb.h"
 #include "server/cluster_view.h"
 #include "server/disk/disk.h"
+#include "server/disk/key_ring.h"
 #include "server/disk/position_reports.h"
 
 namespace kobalt {
@@ -42,6 +43,10 @@ class DiskSet {
   /// Returns the latest state of each registered disk that has served in this process.
   [[nodiscard]] google::protobuf::RepeatedPtrField<proto::DiskState> build_states() const;
 
+  [[nodiscard]] const KeyRing& get_keys() const { return keys_; }
+  /// Never erases the key of a disk that is registered.
+  void apply_key_orders(proto::KeyOrders orders);
+
   /// Adopts the added and removed paths, unless later ones are known.
   void learn_paths(const proto::DiskPaths& paths);
   /// Returns whether every operation on the disks has completed. None starts afterwards.
@@ -66,6 +71,9 @@ class DiskSet {
 
   /// Stops using the device at `path`, also after a restart.
   void remove_path(const std::string& path);
+
+  /// Closes a released, unencrypted disk, which is then erased and formatted with a key.
+  void close_for_conversion(std::uint64_t disk_id);
 
   /// Fails a disk for good, now or when it opens, if it lacks what a client saw acknowledged.
   void record_client_position(std::uint64_t credential_id, const proto::DiskPosition& position);
@@ -110,6 +118,9 @@ class DiskSet {
   [[nodiscard]] bool is_needed(std::uint64_t disk_id) const;
   [[nodiscard]] bool is_configured(const Disk& disk) const;
   [[nodiscard]] bool is_listed(const Disk& disk) const;
+  [[nodiscard]] bool is_retired(std::uint64_t disk_id) const;
+  /// Whether the disk's contents are no longer needed, and it can be used again.
+  [[nodiscard]] bool may_overwrite(const Disk& disk) const;
   [[nodiscard]] bool may_format(const Disk& disk) const;
   [[nodiscard]] bool can_refill() const;
   [[nodiscard]] Result<void> check_disk(const Disk& disk);
@@ -117,6 +128,7 @@ class DiskSet {
   void maintain_disks();
 
   ClusterView& view_;
+  KeyRing keys_;
   DiskContext context_;
   std::deque<Disk> disk_storage_;
   DiskList disks_;

@@ -1,0 +1,244 @@
+#include "server/disk/key_ring.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/content_hash.h"
+#include "base/map_lookup.h"
+#include "base/utf8.h"
+#include "security/disk_key.h"
+
+namespace kobalt {
+namespace {
+
+constexpr Duration kSynchronizationInterval = std::chrono::seconds(2);
+constexpr std::uint64_t kStoreIdFileNumber = 0;
+
+/// Of two versions of a file, the one of the higher kind is kept.
+enum class FileKind : std::uint8_t { kDamaged, kSealedKey, kOwnKey, kStoreId, kTombstone };
+
+proto::KeyFile parse_key_file(const std::string& content) {
+  proto::KeyFile file;
+  return file.ParseFromString(content) ? file : proto::KeyFile();
+}
+
+FileKind classify_file(std::uint64_t disk_id, const std::string& content) {
+  const proto::KeyFile file = parse_key_file(content);
+  if (disk_id == kStoreIdFileNumber) {
+    return file.store_id() != 0 ? FileKind::kStoreId : FileKind::kDamaged;
+  }
+  if (content == kKeyTombstone) {
+    return FileKind::kTombstone;
+  }
+  if (extract_disk_key(disk_id, content)) {
+    return FileKind::kOwnKey;
+  }
+  return file.sealed().disk_id() == disk_id ? FileKind::kSealedKey : FileKind::kDamaged;
+}
+
+/// A file of `files` is replaced only by one of a higher kind.
+void merge_files(KeyFiles& files, const KeyFiles& others) {
+  for (const auto& [disk_id, content] : others) {
+    const std::string* known = find_value(files, disk_id);
+    if (known != nullptr && *known == content) {
+      continue;
+    }
+    if (classify_file(disk_id, content) >
+        (known == nullptr ? FileKind::kDamaged : classify_file(disk_id, *known))) {
+      files[disk_id] = content;
+    }
+  }
+}
+
+/// Blocks. Sets `stored_files` to the store's contents afterwards, unless it cannot be read.
+Result<void> synchronize_store(KeyStore& store, KeyFiles files, KeyFiles& stored_files) {
+  return store.read_files().and_then([&](KeyFiles found_files) {
+    stored_files = std::move(found_files);
+    merge_files(files, stored_files);
+    for (const auto& [disk_id, content] : files) {
+      if (const std::string* stored = find_value(stored_files, disk_id);
+          stored != nullptr && *stored == content) {
+        continue;
+      }
+      if (Result<void> written = store.write_file(disk_id, content); !written) {
+        return written;
+      }
+      stored_files[disk_id] = content;
+    }
+    return Result<void>();
+  });
+}
+
+/// Omits an own file whose key is damaged, because the other copies are made equal to the owner's.
+proto::KeyInventory build_inventory(const KeyFiles& files, ServerId server_id) {
+  proto::KeyInventory inventory;
+  for (const auto& [disk_id, content] : files) {
+    const proto::KeyFile file = parse_key_file(content);
+    if (disk_id == kStoreIdFileNumber) {
+      inventory.set_store_id(file.store_id());
+    } else if (content == kKeyTombstone) {
+      inventory.add_erased_disk_ids(disk_id);
+    } else if (file.sealed().disk_id() == disk_id &&
+               (file.sealed().server_id() != server_id || extract_disk_key(disk_id, content))) {
+      *inventory.add_keys() = file.sealed();
+    }
+  }
+  return inventory;
+}
+
+}  // namespace
+
+KeyRing::KeyRing(EventLoop& loop, const ServerOptions& options)
+    : loop_(loop), options_(options), timer_(loop) {
+  if (options.key_store == nullptr) {
+    return;
+  }
+  const Result<KeyFiles> stored_files = options.key_store->read_files();
+  merge_files(files_, stored_files.value_or(KeyFiles()));
+  // Monitors that have lost the setting must not make this server format a disk unencrypted.
+  for (const auto& [disk_id, content] : KeyFiles(files_)) {
+    if (!is_enabled() && extract_disk_key(disk_id, content)) {
+      learn_recovery_key(parse_key_file(content).sealed().recovery_public_key());
+    }
+  }
+  if (!files_.empty() || !stored_files) {
+    start_synchronization();
+  }
+}
+
+void KeyRing::learn_recovery_key(const std::string& recovery_public_key) {
+  if (recovery_public_key.empty() || recovery_public_key == recovery_public_key_ ||
+      options_.key_store == nullptr || !seal_disk_key({}, recovery_public_key)) {
+    return;
+  }
+  recovery_public_key_ = recovery_public_key;
+  for (const auto& [disk_id, content] : files_) {
+    if (const std::optional<Secret> disk_key = extract_disk_key(disk_id, content)) {
+      put_own_key(parse_key_file(content).sealed(), *disk_key);
+    }
+  }
+  start_synchronization();
+}
+
+std::optional<Secret> KeyRing::find_key(std::uint64_t disk_id) const {
+  const std::string* content = find_value(files_, disk_id);
+  return content == nullptr ? std::nullopt : extract_disk_key(disk_id, *content);
+}
+
+bool KeyRing::is_erased(std::uint64_t disk_id) const {
+  const std::string* content = find_value(files_, disk_id);
+  return content != nullptr && *content == kKeyTombstone;
+}
+
+std::uint64_t KeyRing::create_key(const std::string& serial) {
+  const Secret disk_key = options_.generate_disk_key();
+  proto::SealedKey sealed;
+  sealed.set_serial(serial);
+  put_own_key(std::move(sealed), disk_key);
+  return derive_disk_id(disk_key);
+}
+
+void KeyRing::put_own_key(proto::SealedKey sealed, const Secret& disk_key) {
+  sealed.set_disk_id(derive_disk_id(disk_key));
+  sealed.set_server_id(options_.server_id);
+  sealed.set_recovery_public_key(recovery_public_key_);
+  sealed.set_ciphertext(seal_disk_key(disk_key, recovery_public_key_).value());
+  files_[sealed.disk_id()] = encode_key_file(sealed, disk_key);
+}
+
+void KeyRing::save_keys(Callback<void> callback) {
+  waiters_.push_back(std::move(callback));
+  start_synchronization();
+}
+
+std::optional<proto::KeyHeartbeat> KeyRing::build_heartbeat() const {
+  if (inventory_hash_ == 0) {
+    return std::nullopt;
+  }
+  proto::KeyHeartbeat heartbeat;
+  heartbeat.set_inventory_hash(inventory_hash_);
+  if (delivered_hash_ != inventory_hash_) {
+    *heartbeat.mutable_inventory() = inventory_;
+  }
+  return heartbeat;
+}
+
+void KeyRing::apply_orders(const proto::KeyOrders& orders) {
+  delivered_hash_ = orders.inventory_hash();
+  learn_recovery_key(orders.recovery_public_key());
+  if (orders.store_id() == 0 || orders.store_id() != inventory_.store_id()) {
+    return;
+  }
+  bool is_changed = false;
+  const auto put_file = [&](std::uint64_t disk_id, const std::string& content) {
+    const std::string* known = find_value(files_, disk_id);
+    if (disk_id != kStoreIdFileNumber && (known == nullptr || *known != content)) {
+      files_[disk_id] = content;
+      is_changed = true;
+    }
+  };
+  for (const proto::SealedKey& sealed : orders.keys_to_store()) {
+    // A deposed leader may order what its successor has had erased.
+    if (!is_erased(sealed.disk_id()) && !find_key(sealed.disk_id())) {
+      put_file(sealed.disk_id(), encode_key_file(sealed, std::nullopt));
+    }
+  }
+  for (const std::uint64_t disk_id : orders.disk_ids_to_erase()) {
+    put_file(disk_id, std::string(kKeyTombstone));
+  }
+  if (is_changed) {
+    start_synchronization();
+  }
+}
+
+void KeyRing::start_synchronization() {
+  has_changes_ = is_synchronizing_;
+  if (std::exchange(is_synchronizing_, true)) {
+    return;
+  }
+  timer_.cancel();
+  if (is_enabled() && !files_.contains(kStoreIdFileNumber)) {
+    proto::KeyFile file;
+    file.set_store_id(loop_.generate_random() | 1U);
+    files_[kStoreIdFileNumber] = file.SerializeAsString();
+  }
+  const auto outcome = std::make_shared<std::pair<KeyFiles, Result<void>>>();
+  loop_.run_in_background(
+      [outcome, store = options_.key_store, files = files_]() mutable {
+        outcome->second = synchronize_store(*store, std::move(files), outcome->first);
+      },
+      lifetime_.guard([this, outcome, waiters = std::exchange(waiters_, {})]() mutable {
+        finish_synchronization(outcome->first, outcome->second);
+        for (Callback<void>& waiter : waiters) {
+          waiter(outcome->second);
+        }
+      }));
+}
+
+void KeyRing::finish_synchronization(const KeyFiles& stored_files, const Result<void>& result) {
+  merge_files(files_, stored_files);
+  proto::KeyInventory inventory = build_inventory(stored_files, options_.server_id);
+  if (!result) {
+    inventory.set_error(replace_invalid_utf8(result.error().message));
+    if (inventory.error() != inventory_.error()) {
+      spdlog::error("the disk keys are not saved: {}", inventory.error());
+    }
+    // A store that cannot be read is not a new one.
+    if (inventory.store_id() == 0) {
+      inventory.set_store_id(inventory_.store_id());
+    }
+  }
+  inventory_ = std::move(inventory);
+  inventory_hash_ = compute_content_hash(to_byte_span(inventory_.SerializeAsString())) | 1U;
+  check_invariants();
+  is_synchronizing_ = false;
+  timer_.start(has_changes_ ? Duration() : kSynchronizationInterval,
+               [this] { start_synchronization(); });
+}
+
+void KeyRing::check_invariants() const {
+  for (const proto::SealedKey& sealed : inventory_.keys()) {
+    KOBALT_CHECK(files_.contains(sealed.disk_id()));
+  }
+}
+
+}  // namespace kobalt

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "io/timer.h"
+#include "security/key_store.h"
+#include "server/server_options.h"
+
+namespace kobalt {
+
+/// The keys of a server's encrypted disks, and its sealed copies of other servers' keys. It keeps
+/// the key store equal to its memory: a file that is lost or damaged is written again, and one that
+/// an operator restores is adopted.
+class KeyRing {
+ public:
+  /// Reads the store, which blocks. `options` outlive the ring.
+  KeyRing(EventLoop& loop, const ServerOptions& options);
+
+  /// Whether new disks are encrypted. It never becomes false again.
+  [[nodiscard]] bool is_enabled() const { return !recovery_public_key_.empty(); }
+  /// Ignores an empty or invalid key.
+  void learn_recovery_key(const std::string& recovery_public_key);
+
+  [[nodiscard]] std::optional<Secret> find_key(std::uint64_t disk_id) const;
+  [[nodiscard]] bool is_erased(std::uint64_t disk_id) const;
+  /// Returns the disk id of a new key. Requires is_enabled.
+  std::uint64_t create_key(const std::string& serial);
+  /// Succeeds once every change up to this call is durable.
+  void save_keys(Callback<void> callback);
+
+  /// Returns nothing while the cluster has never encrypted a disk.
+  [[nodiscard]] std::optional<proto::KeyHeartbeat> build_heartbeat() const;
+  void apply_orders(const proto::KeyOrders& orders);
+
+ private:
+  void put_own_key(proto::SealedKey sealed, const Secret& disk_key);
+  void start_synchronization();
+  void finish_synchronization(const KeyFiles& stored_files, const Result<void>& result);
+  void check_invariants() const;
+
+  EventLoop& loop_;
+  const ServerOptions& options_;
+  std::string recovery_public_key_;
+  KeyFiles files_;
+  /// Describes only what is durable.
+  proto::KeyInventory inventory_;
+  std::uint64_t inventory_hash_ = 0;
+  std::uint64_t delivered_hash_ = 0;
+
+  bool is_synchronizing_ = false;
+  /// `files_` has changed since the last synchronization began.
+  bool has_changes_ = false;
+  std::vector<Callback<void>> waiters_;
+  Timer timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace kobalt
