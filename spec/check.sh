@@ -40,6 +40,7 @@ elif (($# == 0)); then
   spec/check_loss_acceptance.sh
   spec/check_awaited_members.sh
   spec/check_undecided_write.sh
+  spec/check_key_destruction.sh
   spec/check_backup_collection.sh
   spec/check_archive_proof.sh
   spec/check_commit_sets.sh

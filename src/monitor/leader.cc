@@ -9,6 +9,7 @@
 #include "base/mutation.h"
 #include "monitor/backup/backup_status.h"
 #include "monitor/catalog/trash.h"
+#include "monitor/keys/key_status.h"
 #include "monitor/servers/abandoned_copies.h"
 #include "monitor/servers/reconfiguration.h"
 #include "monitor/servers/registration.h"
@@ -102,6 +103,7 @@ void Leader::run_policies(ChangeDraft& draft) {
     save_deletions(draft, tracker_, server_id);
   }
   content_findings_.record_alterations(draft, tracker_);
+  key_custody_.update_records(draft);
   if (releases_.advance_delay()) {
     finalize_upgrade(draft);
   }
@@ -215,6 +217,7 @@ Result<std::string> Leader::handle_heartbeat(proto::HeartbeatRequest request,
   }
   activity_.record_heartbeat(*server_id, request.samples());
   row_confirmation_.handle_heartbeat(request, reply);
+  key_custody_.record_heartbeat(*server_id, request.disk_heartbeat().keys());
   tracker_.record_heartbeat(std::move(request));
   const ServerView& view = tracker_.get_view(*server_id);
   reply.set_report_sequence(view.report_sequence);
@@ -225,6 +228,9 @@ Result<std::string> Leader::handle_heartbeat(proto::HeartbeatRequest request,
   disk_policy_.add_forgotten_copies(*server_id, reply);
   *reply.mutable_disk_orders() = disk_policy_.build_orders(
       *server_id, view.draining_partitions.empty() ? nullptr : plans_.get_assignment());
+  if (std::optional<proto::KeyOrders> orders = key_custody_.build_orders(*server_id)) {
+    *reply.mutable_disk_orders()->mutable_keys() = std::move(*orders);
+  }
   loss_acceptance_.amend_orders(*server_id, *reply.mutable_disk_orders());
   reply.AppendToString(&reply_bytes);
   return reply_bytes;
@@ -315,6 +321,7 @@ proto::ClusterStatus Leader::get_status(std::uint64_t check_round) {
   expiry_checks_.add_to_status(status);
   lost_changes_.add_to_status(status);
   row_confirmation_.add_to_status(status);
+  add_key_status(state_, tracker_, key_custody_, status);
   add_backup_status(state_, backups_, options_.read_unix_milliseconds(), status);
   return status;
 }

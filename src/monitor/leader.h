@@ -17,6 +17,7 @@
 #include "monitor/commit/update_distributor.h"
 #include "monitor/gateways/command_relay.h"
 #include "monitor/gateways/gateway_authorizer.h"
+#include "monitor/keys/key_custody.h"
 #include "monitor/map_sender.h"
 #include "monitor/recovery/row_confirmation.h"
 #include "monitor/servers/disk_policy.h"
@@ -60,6 +61,7 @@ class Leader {
   StatusService& get_status_service() { return status_; }
   PlanCache& get_plans() { return plans_; }
   DiskPolicy& get_disk_policy() { return disk_policy_; }
+  KeyCustody& get_key_custody() { return key_custody_; }
   LossAcceptance& get_loss_acceptance() { return loss_acceptance_; }
   SalvageFence& get_salvage_fence() { return salvage_fence_; }
   UpdateDistributor& get_distributor() { return distributor_; }
@@ -121,6 +123,7 @@ class Leader {
   GatewayAuthorizer authorizer_{loop_, state_};
   MembershipPolicy membership_;
   DiskPolicy disk_policy_;
+  KeyCustody key_custody_{state_, tracker_, options_};
   RowConfirmation row_confirmation_;
   LossAcceptance loss_acceptance_;
   SalvageFence salvage_fence_{state_, leases_};

@@ -69,6 +69,7 @@ Result<void> run_monitor(const ClusterConfig& config, const std::string& address
                    .monitor_addresses = config.monitor_addresses,
                    .partition_count = config.partition_count,
                    .has_random_volume_ids = !has_fixed_volume_ids,
+                   .recovery_public_key = config.recovery_public_key,
                    .rebuild_delay = config.rebuild_delay});
   MachineService machines(
       **runtime, monitor.get_rpc_server(), [&] { return monitor.is_leader(); },

@@ -9,6 +9,7 @@
 #include "monitor/catalog_routes.h"
 #include "monitor/dashboard_routes.h"
 #include "monitor/gateway_routes.h"
+#include "monitor/key_routes.h"
 #include "monitor/limit_routes.h"
 #include "monitor/routes.h"
 #include "monitor/upgrade_routes.h"
@@ -33,6 +34,7 @@ Monitor::Monitor(const RpcContext& context, KeyValueStore& store, MonitorOptions
       step_down_timer_(context.loop) {
   add_routes(router_);
   add_access_routes(router_);
+  add_key_routes(router_);
   add_limit_routes(router_);
   add_trash_routes(router_);
   add_snapshot_group_routes(router_);

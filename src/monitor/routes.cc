@@ -78,7 +78,8 @@ void handle_registration_query(Leader& leader, proto::GetRegistrationRequest req
           });
         });
       },
-      [](Leader& self, const auto& /*queued*/, proto::Registration reply, Responder pending) {
+      [](Leader& self, const auto& queued, proto::Registration reply, Responder pending) {
+        self.get_key_custody().amend_registration(static_cast<ServerId>(queued.server_id()), reply);
         reply.set_cluster_version(encode_version(self.get_state().get_version()));
         pending.send_reply(reply);
       });

@@ -17,6 +17,11 @@ bool is_nearly_full(const proto::DiskReport& disk) {
 std::pair<proto::DiskStatusState, std::string> classify_disk(const proto::DiskReport& disk,
                                                              const proto::DiskDirective& directive,
                                                              bool is_slow) {
+  const bool is_converting = directive.goal() == proto::DISK_GOAL_ENCRYPT;
+  if (disk.is_erasing() ||
+      (is_converting && disk.condition() == proto::DISK_FAILED && disk.partition_count() == 0)) {
+    return {proto::DISK_STATE_ERASING, ""};
+  }
   if (disk.condition() == proto::DISK_FAILED) {
     return {proto::DISK_STATE_FAILED, "has failed: " + disk.error()};
   }
@@ -28,7 +33,7 @@ std::pair<proto::DiskStatusState, std::string> classify_disk(const proto::DiskRe
     const bool is_empty = disk.partition_count() == 0 && !disk.path().empty();
     return {
         is_empty ? proto::DISK_STATE_DRAINED : proto::DISK_STATE_DRAINING,
-        directive.reason().empty()
+        directive.reason().empty() || is_converting
             ? ""
             : fmt::format("is {} because {}; replace it, or run `kobalt disk undrain {:016x}`",
                           is_empty ? "drained" : "draining", directive.reason(), disk.disk_id())};
@@ -97,6 +102,13 @@ std::vector<proto::ListedDisk> list_server_disks(const ClusterState& state,
           report.path().empty() ? fmt::format("{:016x}", report.disk_id()) : report.path();
       disk.set_state(disk_state);
       disk.set_problem(problem.empty() ? "" : fmt::format("disk {} {}", name, problem));
+    }
+    // A disk that is dead, or whose server is down, cannot report these.
+    if (const proto::DiskKeyRecord* key =
+            find_key_record(state.get_servers().at(server_id), report.disk_id());
+        key != nullptr && (report.condition() != proto::DISK_UP || report.path().empty())) {
+      report.set_is_encrypted(true);
+      report.set_serial(key->serial());
     }
     *disk.mutable_report() = std::move(report);
   }
@@ -174,8 +186,8 @@ DiskHealth assess_disk_health(const ClusterState& state, const ServerTracker& tr
       const proto::DiskGoal goal = get_directive(record, disk.disk_id()).goal();
       const bool is_used = disk.partition_count() > 0;
       health.has_pending_work |= is_absent(disk);
-      is_moving_data |=
-          goal == proto::DISK_GOAL_REMOVE || (is_used && goal == proto::DISK_GOAL_DRAIN);
+      is_moving_data |= goal == proto::DISK_GOAL_REMOVE || goal == proto::DISK_GOAL_ENCRYPT ||
+                        (is_used && goal == proto::DISK_GOAL_DRAIN);
       const bool is_suspect =
           !disk.defect().empty() || view.assessment.slow_disk_ids.contains(disk.disk_id());
       health.needs_attention |= is_nearly_full(disk) || (is_used && is_suspect);

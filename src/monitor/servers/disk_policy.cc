@@ -70,6 +70,7 @@ void DiskPolicy::update_disks(ChangeDraft& draft) {
     }
   }
   update_automatic_drains(draft, disk_count);
+  start_conversion(draft, disk_count);
 }
 
 void DiskPolicy::assess_absent_disks() {
@@ -198,6 +199,48 @@ void DiskPolicy::update_automatic_drains(ChangeDraft& draft, std::size_t disk_co
   }
 }
 
+void DiskPolicy::start_conversion(ChangeDraft& draft, std::size_t disk_count) const {
+  const proto::DiskEncryption& encryption = state_.get_disk_encryption();
+  if (encryption.recovery_public_key().empty() || encryption.is_paused() ||
+      !impaired_server_ids_.empty()) {
+    return;
+  }
+  std::size_t running_count = 0;
+  std::vector<std::pair<ServerId, std::uint64_t>> candidates;
+  for (const auto& [server_id, entry] : state_.get_map().servers) {
+    if (!tracker_.is_up(server_id) || draft.find_entry(server_id) == nullptr) {
+      continue;
+    }
+    const proto::ServerRecord& record = *draft.find_record(server_id);
+    const ServerView& view = tracker_.get_view(server_id);
+    const bool is_busy = view.has_absent_disk() || view.heartbeat.disk_heartbeat().is_balancing() ||
+                         std::ranges::count(record.disk_directives(), proto::DISK_GOAL_ENCRYPT,
+                                            &proto::DiskDirective::goal) > 0;
+    running_count += is_busy ? 1 : 0;
+    for (const proto::DiskReport& disk : view.get_disk_reports()) {
+      if (!is_busy && disk.condition() == proto::DISK_UP && !disk.is_encrypted() &&
+          !is_draining(record, disk.disk_id()) && !suspects_.contains(disk.disk_id()) &&
+          record.membership() == proto::MEMBERSHIP_ACTIVE && !record.is_in_maintenance()) {
+        candidates.emplace_back(server_id, disk.disk_id());
+      }
+    }
+  }
+  if (running_count > disk_count / 100) {
+    return;
+  }
+  // A validation visits every disk, so a cluster without room tries only a few at a time.
+  constexpr std::size_t kMaxValidationCount = 16;
+  for (std::size_t count = 0; count < std::min(candidates.size(), kMaxValidationCount); ++count) {
+    const auto [server_id, disk_id] =
+        candidates[(count + tracker_.get_running_time() / 1min) % candidates.size()];
+    if (validate_drain(draft, server_id, disk_id, kMaxFillForAutomaticDrain)) {
+      spdlog::info("draining disk_id={:016x} of server {} to encrypt it", disk_id, server_id);
+      put_directive(draft, server_id, disk_id, proto::DISK_GOAL_ENCRYPT, "it is being encrypted");
+      return;
+    }
+  }
+}
+
 void DiskPolicy::update_record(ChangeDraft& draft, ServerId server_id) const {
   const ServerView& view = tracker_.get_view(server_id);
   const proto::ServerRecord& record = state_.get_servers().at(server_id);
@@ -320,8 +363,9 @@ proto::DiskOrders DiskPolicy::build_orders(ServerId server_id, const Assignment*
   const bool has_no_data = state_.get_last_volume_id() == 0 && assessment.are_absent_disks_lost &&
                            view.heartbeat.disk_heartbeat().can_refill();
   for (const proto::DiskReport& disk : view.get_disk_reports()) {
+    const proto::DiskGoal goal = get_directive(record, disk.disk_id()).goal();
     const bool is_leaving = (is_absent(disk) && assessment.are_absent_disks_lost) ||
-                            get_directive(record, disk.disk_id()).goal() == proto::DISK_GOAL_REMOVE;
+                            goal == proto::DISK_GOAL_REMOVE || goal == proto::DISK_GOAL_ENCRYPT;
     if ((is_absent(disk) && (assessment.is_release_forced || has_no_data)) ||
         (is_leaving && disk.is_registered() &&
          (disk.partition_count() == 0 || is_mutated("r10_release_needed_disk")) &&
@@ -349,7 +393,7 @@ void DiskPolicy::add_forgotten_copies(ServerId server_id, proto::HeartbeatReply&
 
 Result<proto::Empty> DiskPolicy::set_goal(ChangeDraft& draft,
                                           const proto::SetDiskGoalRequest& request) {
-  if (!proto::DiskGoal_IsValid(request.goal())) {
+  if (!proto::DiskGoal_IsValid(request.goal()) || request.goal() == proto::DISK_GOAL_ENCRYPT) {
     return make_error(ErrorCode::kInvalidArgument, "goal={} is unknown",
                       static_cast<int>(request.goal()));
   }

@@ -40,6 +40,8 @@ class DiskPolicy {
   /// Returns the number of disks that are up.
   std::size_t update_suspects();
   void update_automatic_drains(ChangeDraft& draft, std::size_t disk_count);
+  /// Drains the next unencrypted disk, which its server then erases and formats with a key.
+  void start_conversion(ChangeDraft& draft, std::size_t disk_count) const;
   void update_record(ChangeDraft& draft, ServerId server_id) const;
   /// Succeeds if the other disks have room, up to `max_fill`, for the partitions of one.
   [[nodiscard]] Result<void> validate_drain(const ChangeDraft& draft, ServerId server_id,

@@ -23,4 +23,21 @@ inline bool is_draining(const proto::ServerRecord& record, std::uint64_t disk_id
   return get_directive(record, disk_id).goal() != proto::DISK_GOAL_USE;
 }
 
+inline bool is_registered(const proto::ServerRecord& owner, std::uint64_t disk_id) {
+  return !owner.is_removed() &&
+         std::ranges::count(owner.disks(), disk_id, &proto::DiskState::disk_id) > 0;
+}
+
+/// That a disk is not registered proves nothing: a recovery may have lost its registration.
+inline bool has_left(const proto::ServerRecord& owner, std::uint64_t disk_id) {
+  return !is_registered(owner, disk_id) &&
+         (owner.is_removed() || std::ranges::count(owner.removed_disk_ids(), disk_id) > 0);
+}
+
+inline const proto::DiskKeyRecord* find_key_record(const proto::ServerRecord& owner,
+                                                   std::uint64_t disk_id) {
+  const auto key = std::ranges::find(owner.disk_keys(), disk_id, &proto::DiskKeyRecord::disk_id);
+  return key == owner.disk_keys().end() ? nullptr : &*key;
+}
+
 }  // namespace kobalt

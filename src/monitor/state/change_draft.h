@@ -96,6 +96,12 @@ class ChangeDraft {
   void set_default_limits(const proto::VolumeLimits& limits) {
     *change_.mutable_default_limits() = limits;
   }
+  [[nodiscard]] const proto::DiskEncryption& get_disk_encryption() const {
+    return change_.has_disk_encryption() ? change_.disk_encryption() : state_.get_disk_encryption();
+  }
+  void set_disk_encryption(const proto::DiskEncryption& encryption) {
+    *change_.mutable_disk_encryption() = encryption;
+  }
   [[nodiscard]] const proto::BackupRecord* find_backup_record(const std::string& key) const;
   /// In the order of their keys.
   [[nodiscard]] std::vector<const proto::BackupRecord*> list_backup_records() const;

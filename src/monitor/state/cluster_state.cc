@@ -141,6 +141,9 @@ Result<void> ClusterState::apply_change(proto::StateChange change) {
   if (change.has_rebuild_progress()) {
     rebuild_progress_ = change.rebuild_progress();
   }
+  if (change.has_disk_encryption()) {
+    disk_encryption_ = change.disk_encryption();
+  }
   if (change.has_default_limits()) {
     default_limits_ = change.default_limits();
   }
@@ -401,6 +404,9 @@ proto::StateChange ClusterState::build_checkpoint_base() const {
     *snapshot.mutable_commit_history() = commits_;
   }
   snapshot.set_stale_reason(stale_reason_);
+  if (disk_encryption_.ByteSizeLong() > 0) {
+    *snapshot.mutable_disk_encryption() = disk_encryption_;
+  }
   if (default_limits_.ByteSizeLong() > 0) {
     *snapshot.mutable_default_limits() = default_limits_;
   }

@@ -158,6 +158,9 @@ class ClusterState {
   [[nodiscard]] std::uint64_t get_name_release_sequence(const std::string& name) const;
   [[nodiscard]] const std::string& get_stale_reason() const { return stale_reason_; }
   [[nodiscard]] const proto::VolumeLimits& get_default_limits() const { return default_limits_; }
+  [[nodiscard]] const proto::DiskEncryption& get_disk_encryption() const {
+    return disk_encryption_;
+  }
   [[nodiscard]] const proto::RebuildProgress& get_rebuild_progress() const {
     return rebuild_progress_;
   }
@@ -211,6 +214,7 @@ class ClusterState {
   absl::btree_map<PartitionId, proto::SalvageRecord> salvages_;
   std::string stale_reason_;
   proto::VolumeLimits default_limits_;
+  proto::DiskEncryption disk_encryption_;
   proto::RebuildProgress rebuild_progress_;
   std::uint64_t alteration_sequence_ = 0;
   std::uint64_t sequence_ = 0;

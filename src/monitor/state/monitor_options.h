@@ -25,6 +25,8 @@ struct MonitorOptions {
   std::uint64_t audit_capacity = 0;
   /// Gives the first volume a random id, because an erased etcd looks like that of a new cluster.
   bool has_random_volume_ids = false;
+  /// Applies while the state has none. See proto::DiskEncryption.
+  std::string recovery_public_key;
 
   /// How long a server is silent before it counts as down. Servers send a heartbeat every 500 ms.
   Duration failure_timeout = std::chrono::seconds(3);
