@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/host_port.h"
+#include "deploy/cluster_files.h"
 #include "io/socket_address.h"
 #include "security/credential_codec.h"
 
@@ -36,11 +37,7 @@ Result<ClusterConfig> initialize_cluster(const std::string& config_path,
     config.etcd_endpoints.push_back(fmt::format("{}://{}", config.is_tls_enabled ? "https" : "http",
                                                 format_host_port(host, options.etcd_port)));
   }
-  return save_cluster_config(config, path).and_then([](const ClusterConfig& saved) {
-    return create_cluster_credentials(std::array{PeerRole::kAdmin}, saved).map([&] {
-      return saved;
-    });
-  });
+  return create_cluster_files(config, path, std::array{PeerRole::kAdmin}, options.encrypts_disks);
 }
 
 Result<std::uint64_t> invite_machine(const std::string& config_path, PeerRole role,

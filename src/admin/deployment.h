@@ -14,6 +14,7 @@ struct InitOptions {
   std::vector<std::string> monitor_hosts;
   std::uint32_t monitor_port = 7400;
   std::uint32_t etcd_port = 7379;
+  bool encrypts_disks = true;
   ClusterConfig config;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/disk_keys.h"
 #include "admin/polling.h"
 #include "admin/session.h"
 #include "base/host_port.h"
@@ -193,12 +194,40 @@ class Joiner {
         .and_then([this] { return install_invitation(invitation_, config_path_); })
         .and_then([&](const ClusterConfig& config) {
           append_site(config, arguments);
-          return obtain_server_id(address, arguments);
+          return obtain_disk_keys(config).and_then(
+              [&] { return obtain_server_id(address, arguments); });
         })
         .map([&](std::uint32_t server_id) {
           arguments.push_back(fmt::format("--id={}", server_id));
           return Services{make_service(get_unit_name(server_id), "kobalt-server", arguments)};
         });
+  }
+
+  /// Without their keys, the disks would be rebuilt as if they were dead.
+  [[nodiscard]] Result<void> obtain_disk_keys(const ClusterConfig& config) const {
+    const auto server_id = static_cast<ServerId>(options_.server_id);
+    const auto find_locked_path = [&] {
+      const std::vector<std::uint64_t> disk_ids = list_local_keys(config, server_id);
+      return std::ranges::find_if(options_.disk_paths, [&](const std::string& path) {
+        const DiskLabel label = read_disk_label(path);
+        return label.is_encrypted && std::ranges::count(disk_ids, label.disk_id) == 0;
+      });
+    };
+    if (!options_.recovery_key_path.empty() && find_locked_path() != options_.disk_paths.end()) {
+      if (const auto restored =
+              restore_disk_keys(front_end_, config_path_, {server_id, options_.recovery_key_path});
+          !restored) {
+        return forward_error(restored);
+      }
+    }
+    if (const auto path = find_locked_path(); path != options_.disk_paths.end()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "disk {} is encrypted, and this machine lacks its key; {}", *path,
+                        options_.recovery_key_path.empty()
+                            ? "add --recovery-key FILE"
+                            : "no running server has a copy, so join without that disk");
+    }
+    return {};
   }
 
   [[nodiscard]] Result<std::uint32_t> obtain_server_id(const std::string& address,

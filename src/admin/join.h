@@ -18,6 +18,8 @@ struct JoinOptions {
   std::string site;
   std::uint32_t server_id = 0;
   bool is_previous_machine_off = false;
+  /// Restores the keys of encrypted disks, if it is not empty.
+  std::string recovery_key_path;
   std::string etcd_directory = "/var/lib/kobalt/etcd";
 };
 

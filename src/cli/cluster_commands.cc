@@ -32,6 +32,7 @@ void add_cluster_commands(const CommandGroup& root) {
   add_deployment_commands(group);
   add_default_limit_command(group);
   add_upgrade_command(group);
+  add_encrypt_command(group);
   add_recover_command(group);
   auto options = std::make_shared<AcceptLossOptions>();
   CLI::App& parser = group.add_command(

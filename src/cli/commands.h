@@ -29,6 +29,8 @@ void add_volume_commands(const CommandGroup& root);
 void add_backup_policy_commands(const CommandGroup& backup_group);
 void add_backup_target_commands(const CommandGroup& backup_group);
 void add_default_limit_command(const CommandGroup& cluster_group);
+void add_disk_key_commands(const CommandGroup& disk_group);
+void add_encrypt_command(const CommandGroup& cluster_group);
 void add_recover_command(const CommandGroup& cluster_group);
 void add_upgrade_command(const CommandGroup& cluster_group);
 void add_attachment_commands(const CommandGroup& volume_group);

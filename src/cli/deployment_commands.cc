@@ -17,9 +17,10 @@ Result<void> run_init(const GlobalOptions& global, const InitOptions& options) {
   return initialize_cluster(path, options).map([&](const ClusterConfig& config) {
     const std::string cluster_id = fmt::format("{:016x}", config.cluster_id);
     print_outcome(global.is_json, {{"cluster_id", cluster_id}, {"config", path}},
-                  fmt::format("Created cluster {} in {}. Back up {}. "
+                  fmt::format("Created cluster {} in {}. Back up {}{}. "
                               "Next: kobalt cluster invite monitor monitor.invitation",
-                              cluster_id, path, config.credential_directory));
+                              cluster_id, path, config.credential_directory,
+                              options.encrypts_disks ? ", which has the disks' recovery key" : ""));
   });
 }
 
@@ -62,7 +63,8 @@ void add_init_command(const CommandGroup& group) {
       ->type_name("DIR")
       ->capture_default_str();
   parser.add_flag("!--no-tls", options->config.is_tls_enabled,
-                  "Do not encrypt, and leave etcd open to everyone who can reach it");
+                  "Do not encrypt connections, and leave etcd open to everyone who can reach it");
+  parser.add_flag("!--no-encrypt", options->encrypts_disks, "Do not encrypt the disks");
 }
 
 void add_invite_command(const CommandGroup& group) {

@@ -202,6 +202,7 @@ void add_settings_options(CLI::App& parser, DevSettings& settings) {
   add_duration_option(parser, "--rebuild-delay", settings.rebuild_delay,
                       "How long a server is down before its rebuild starts");
   parser.add_flag("--tls", settings.is_tls_enabled, "Encrypt every connection, as in production");
+  parser.add_flag("--encrypt", settings.encrypts_disks, "Encrypt the disks, as in production");
   parser.add_flag("--restricted-gateways", settings.has_restricted_gateways,
                   "Give each gateway a credential for its own volumes only");
   parser.add_flag("--sparse", settings.is_sparse, "Do not preallocate the disks");

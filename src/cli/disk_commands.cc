@@ -25,15 +25,16 @@ struct GoalOptions {
 Result<void> run_list(Session& session, const GlobalOptions& global, const DiskOptions& options) {
   return fetch_disks(session, options.server_id).map([&](const proto::ListDisksReply& reply) {
     Json disks = Json::array();
-    std::vector<TableRow> rows{
-        {"ID", "SERVER", "PATH", "STATE", "USED", "CAPACITY", "PARTITIONS", "PROBLEM"}};
+    std::vector<TableRow> rows{{"ID", "SERVER", "PATH", "STATE", "USED", "CAPACITY", "PARTITIONS",
+                                "ENCRYPTED", "PROBLEM"}};
     for (const proto::ListedDisk& disk : reply.disks()) {
       const proto::DiskReport& report = disk.report();
       disks.push_back(convert_to_json(disk));
       rows.push_back({format_disk_id(report.disk_id()), std::to_string(disk.server_id()),
                       report.path(), get_disk_state_name(disk.state()),
                       format_size(report.used_bytes()), format_size(report.capacity_bytes()),
-                      std::to_string(report.partition_count()), disk.problem()});
+                      std::to_string(report.partition_count()),
+                      report.is_encrypted() ? "yes" : "no", disk.problem()});
     }
     global.is_json ? print_json(disks) : print_table(rows);
   });
@@ -110,6 +111,8 @@ void add_disk_commands(const CommandGroup& root) {
                    {"remove", "Drain or rebuild a disk, then stop using it",
                     "kobalt disk remove 5f0c21d7a94e6b13"},
                    {proto::DISK_GOAL_REMOVE, "leaves its server once nothing on it is needed"});
+
+  add_disk_key_commands(group);
 
   auto erase_options = std::make_shared<EraseOptions>();
   CLI::App& erase = group.add_command(

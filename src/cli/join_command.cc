@@ -75,6 +75,11 @@ void add_join_command(const CommandGroup& cluster_group) {
       .add_flag("--previous-machine-is-off", options->is_previous_machine_off,
                 "Server: take over the disks of one that did not stop cleanly")
       ->needs("--id");
+  parser
+      .add_option("--recovery-key", options->recovery_key_path,
+                  "Server: restores the keys of its encrypted disks")
+      ->type_name("FILE")
+      ->needs("--id");
   parser.add_option("--etcd-directory", options->etcd_directory, "Monitor: for etcd's data")
       ->type_name("DIR")
       ->capture_default_str();

@@ -170,6 +170,8 @@ Json convert_to_json(const proto::ListedDisk& disk) {
           {"server_id", disk.server_id()},
           {"path", report.path()},
           {"state", get_disk_state_name(disk.state())},
+          {"is_encrypted", report.is_encrypted()},
+          {"serial", report.serial().empty() ? Json() : Json(report.serial())},
           {"capacity_bytes", report.capacity_bytes()},
           {"used_bytes", report.used_bytes()},
           {"partition_count", report.partition_count()},

@@ -28,8 +28,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, role, number, port, peer_port, h
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DevSettings, server_count, disk_count, disk_bytes,
                                                 rack_count, site_count, monitor_count,
                                                 gateway_count, partition_count, rebuild_delay,
-                                                is_sparse, is_tls_enabled, has_restricted_gateways,
-                                                index_cache_bytes, server_arguments)
+                                                is_sparse, is_tls_enabled, encrypts_disks,
+                                                has_restricted_gateways, index_cache_bytes,
+                                                server_arguments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DevLayout, settings, ip_address, processes)
 
 std::string_view get_role_name(Role role) {

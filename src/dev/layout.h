@@ -51,6 +51,7 @@ struct DevSettings {
   Duration rebuild_delay = std::chrono::seconds(10);
   bool is_sparse = false;
   bool is_tls_enabled = false;
+  bool encrypts_disks = false;
   /// Each gateway has its own configuration, and a credential of the role gateway.
   bool has_restricted_gateways = false;
   /// 0 selects a size that is proportional to the server's disks.

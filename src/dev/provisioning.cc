@@ -5,6 +5,7 @@
 
 #include "config/cluster_config.h"
 #include "deploy/api_port.h"
+#include "deploy/cluster_files.h"
 #include "deploy/invitation.h"
 #include "dev/ports.h"
 #include "placement/topology.h"
@@ -105,8 +106,8 @@ ClusterConfig make_config(const DevLayout& layout, ClusterId cluster_id) {
   return config;
 }
 
-Result<void> issue_credentials(const DevLayout& layout, const ClusterConfig& config) {
-  Result<void> result = create_cluster_credentials(kPeerRoles, config);
+Result<void> issue_gateway_credentials(const DevLayout& layout, const ClusterConfig& config) {
+  Result<void> result;
   for (const ProcessSpec& gateway : layout.select_processes(Role::kGateway)) {
     if (result && layout.settings.has_restricted_gateways) {
       result = create_invitation(config, PeerRole::kGateway, gateway.get_name())
@@ -146,9 +147,11 @@ Result<DevLayout> provision_cluster(const std::filesystem::path& directory,
       })
       .and_then([&] { return append_servers(layout, settings.server_count, settings.disk_bytes); })
       .and_then([&] {
-        return save_cluster_config(make_config(layout, cluster_id), layout.get_config_path());
+        return create_cluster_files(make_config(layout, cluster_id), layout.get_config_path(),
+                                    kPeerRoles, settings.encrypts_disks);
       })
-      .and_then([&](const ClusterConfig& config) { return issue_credentials(layout, config); })
+      .and_then(
+          [&](const ClusterConfig& config) { return issue_gateway_credentials(layout, config); })
       .and_then([&] { return save_layout(layout); })
       .map([&] { return layout; });
 }
