@@ -37,10 +37,10 @@ class Deployment:
             BIN_DIRECTORY / "kobalt", "--config", config_path, *arguments, check=check
         )
 
-    def initialize_cluster(self, monitor_count):
+    def initialize_cluster(self, monitor_count, *options):
         monitors = [f"--monitor={self.get_address(index + 1)}" for index in range(monitor_count)]
         runtime_directory = f"--runtime-directory={self.directory / 'run'}"
-        self.run_kobalt("admin", "cluster", "init", *monitors, runtime_directory)
+        self.run_kobalt("admin", "cluster", "init", *monitors, runtime_directory, *options)
 
     def join_machine(self, machine, role, *arguments, check=True):
         invitation_path = self.directory / f"{machine}.invitation"
@@ -160,6 +160,9 @@ def test_init_and_join_make_a_cluster_that_serves_a_volume(deployment):
     server_id = unit.partition("@")[2]
     assert f"belongs to server {server_id} of this cluster" in deployment.get_join_error(disk)
     arguments = (*deployment.get_server_arguments(1), "--id", server_id)
+    refused = deployment.join_machine("reinstalled", "server", *arguments, check=False)
+    assert "is encrypted, and this machine lacks its key; add --recovery-key" in refused.stderr
+    arguments += ("--recovery-key", deployment.directory / "admin/credentials/disk-recovery.key")
     assert list(deployment.start_machine("reinstalled", "server", *arguments)) == [unit]
     deployment.wait_until_healthy()
     assert read_range(handle, 0, MIB) == data
@@ -195,7 +198,8 @@ def test_join_records_the_site_and_requires_one_once_the_servers_have_sites(depl
 
 
 def test_reinstalled_server_keeps_its_rack_unless_it_names_another(deployment):
-    deployment.initialize_cluster(monitor_count=1)
+    # A single server has no peer with copies of its keys.
+    deployment.initialize_cluster(1, "--no-encrypt")
     deployment.start_monitor(1)
     create_disk(deployment.directory / "disk-1")
 

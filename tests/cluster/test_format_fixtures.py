@@ -4,13 +4,15 @@ import contextlib
 import hashlib
 import json
 import os
+import shutil
 import struct
 from concurrent.futures import ProcessPoolExecutor
 
 import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, run_command
-from disk_steps import get_command_line, get_takeover_option, run_server
+from disk_steps import count_formats, get_command_line, get_takeover_option, run_server
+from encryption_steps import FIXTURE_CONTENTS, get_key_directory
 from format_fixture import (
     CLUSTER_OPTIONS,
     CRASHED_SERVER_NAMES,
@@ -127,6 +129,25 @@ def test_cluster_of_a_release_opens_with_all_data(
     # Repair would hide a disk that could not be opened.
     for name in SERVER_NAMES:
         assert "formatting disk" not in (cluster.directory / "logs" / f"{name}.log").read_text()
+
+
+def test_encrypted_disks_open_with_their_key_files_or_their_sealed_keys(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    load_fixture(cluster, FIXTURE_DIRECTORY / "encrypted-1.tar.xz")
+    shutil.rmtree(get_key_directory(cluster, 1))
+    cluster.run_kobalt(
+        *("disk", "key", "restore", "--server", 1, "--from", get_key_directory(cluster, 2)),
+        *("--recovery-key", cluster.credential_directory / "disk-recovery.key"),
+    )
+    cluster.start_processes(*SERVER_NAMES)
+    cluster.try_start_processes("monitor-1")
+    cluster.wait_for_status_error("cluster recover")
+    cluster.run_kobalt("cluster", "recover")
+    cluster.start_processes()
+    cluster.check_replicas_identical()
+    assert cluster.export_contents("base") == FIXTURE_CONTENTS
+    assert [disk["is_encrypted"] for disk in cluster.query_json("disk", "list")] == [True] * 8
+    assert count_formats(cluster) == 0
 
 
 def test_disk_of_an_unknown_format_version_is_refused_and_left_unchanged(start_cluster):

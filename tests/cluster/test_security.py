@@ -64,6 +64,9 @@ def test_client_credential_attaches_volumes_but_changes_nothing_else(start_clust
         "server drain 1",
         "server remove 1",
         "server maintenance on 1",
+        "cluster encrypt --pause",
+        "disk key list",
+        "disk key forget --server 1 --confirm-erased",
         "cluster accept-loss --confirm-data-loss",
     ):
         assert "the role client may not" in get_error(run_as_client(*command.split())), command

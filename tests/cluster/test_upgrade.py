@@ -18,6 +18,7 @@ from dev_cluster import (
     wait_until,
 )
 from disk_steps import get_command_line, run_server
+from encryption_steps import check_marked_volume, create_marked_volume, list_revealing_disks
 from transfer_support import check_contents, import_contents, write_volume
 from verified_load import (
     VerifiedLoad,
@@ -384,3 +385,23 @@ def test_majority_that_is_lost_before_finalization_is_given_up_by_the_previous_r
     cluster.wait_for_problem("no commit quorum")
     cluster.run_kobalt(*command)
     check_contents(cluster, "disk", contents)
+
+
+def test_upgraded_cluster_is_encrypted_under_load_after_the_finalization(
+    start_previous_cluster, start_load
+):
+    cluster = start_previous_cluster(servers=4, disks=1)
+    create_marked_volume(cluster)
+    load = start_load(cluster.create_and_attach_volume(VOLUME_BYTES))
+    cluster.program = [CURRENT]
+    for name in cluster.get_names("monitor", "server"):
+        restart_as(CURRENT, cluster, name)
+        cluster.wait_until_healthy()
+    assert "finalize-upgrade" in cluster.run_refused("cluster", "encrypt")
+    assert list_revealing_disks(cluster)
+
+    cluster.run_kobalt("cluster", "finalize-upgrade", "--force")
+    cluster.run_kobalt("cluster", "encrypt", "--wait")
+    load.finish_and_verify()
+    assert list_revealing_disks(cluster) == []
+    check_marked_volume(cluster)

@@ -97,6 +97,7 @@ class Cluster:
     ) -> None:
         self.directory = directory
         self._has_tls = has_tls
+        self.starts_encrypted = False
         self.record = record
         self.network = Network()
         self.daemons: list[Daemon] = []
@@ -264,7 +265,8 @@ class Cluster:
         run_command(
             f"cluster init {etcd_hosts} --etcd-port={ETCD_CLIENT_PORT} --partitions=1024 "
             f"--rebuild-delay=5s --runtime-directory={self.directory / 'run'} "
-            + ("" if self._has_tls else "--no-tls")
+            + ("" if self._has_tls else "--no-tls ")
+            + ("" if self.starts_encrypted else "--no-encrypt")
         )
         # `cluster init` puts each monitor on the host of an etcd member; here it has its own.
         monitors = [f"{each.address}:{KOBALT_PORT}" for each in self.get_daemons("monitor")]

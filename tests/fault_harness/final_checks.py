@@ -1,8 +1,10 @@
 """Checks a cluster after the faults and the load have ended."""
 
 import time
+from pathlib import Path
 
 from .command_line import PROGRESS_TIMEOUT_SECONDS, CommandLine, wait_before_retry
+from .payload import count_payload_sectors
 from .record import Observation, Promise, RecordWriter
 from .volume_commands import VolumeCommands
 
@@ -20,6 +22,15 @@ def check_replicas(command_line: CommandLine, record: RecordWriter) -> None:
     record.write_event(
         Observation(Promise.CONVERGENCE, is_spread, "each partition is on three hosts")
     )
+
+
+def check_encryption(command_line: CommandLine, record: RecordWriter) -> None:
+    """Records whether every disk is encrypted, and shows no sector of a guest."""
+    for disk in command_line.query_json("disk list"):
+        sector_count = count_payload_sectors(Path(disk["path"]).read_bytes())
+        is_hidden = disk["is_encrypted"] and sector_count == 0
+        description = f"{disk['path']} is encrypted, and shows {sector_count} sectors of guests"
+        record.write_event(Observation(Promise.CONVERGENCE, is_hidden, description))
 
 
 def check_deletion(command_line: CommandLine, gateway: str) -> None:

@@ -42,6 +42,13 @@ def encode_payload(write_id: int, first_sector: int, sector_count: int) -> bytes
     return generate_words(np.full(sector_count, write_id, np.uint64), first_sector).tobytes()
 
 
+def count_payload_sectors(data: bytes) -> int:
+    """Counts the sectors of `data` that a guest wrote, at any address, and that are not zeros."""
+    words = np.frombuffer(data, np.uint64).reshape(-1, WORDS_PER_SECTOR)
+    is_keyed = words[:, 1] * MULTIPLIERS[2] == words[:, 2] * MULTIPLIERS[1]
+    return int(np.count_nonzero(is_keyed & (words[:, 1] != 0)))
+
+
 def decode_payload(data: bytes | bytearray, first_sector: int) -> list[tuple[int, int]]:
     """Returns runs of (content, sector count). A damaged or misplaced sector is GARBAGE."""
     words = np.frombuffer(data, np.uint64).reshape(-1, WORDS_PER_SECTOR)

@@ -19,7 +19,7 @@ from .disk_procedures import add_and_remove_disk, rebuild_disk
 from .driver_pool import add_driver_options, run_drivers
 from .empty_discards import discard_empty_chunks
 from .etcd_faults import ETCD_FAULTS
-from .final_checks import check_deletion, check_replicas
+from .final_checks import check_deletion, check_encryption, check_replicas
 from .gateway_faults import start_duplicate_gateway
 from .key_rotation import rotate_keys
 from .name_reuse import reuse_volume_name
@@ -96,6 +96,7 @@ def inject_faults(cluster: Cluster, generator: random.Random, seconds: float) ->
 
 def run_cluster(cluster: Cluster, arguments: argparse.Namespace) -> None:
     previous_directory = arguments.previous_bin_directory
+    cluster.starts_encrypted = arguments.encrypt and not previous_directory
     cluster.start_cluster(previous_directory)
     gateways = [gateway.name for gateway in cluster.get_daemons("gateway")]
     with run_drivers(arguments, cluster.command_prefix, gateways):
@@ -104,8 +105,14 @@ def run_cluster(cluster: Cluster, arguments: argparse.Namespace) -> None:
             upgrade_cluster(
                 cluster, generator, overlap_faults, previous_directory, arguments.bin_directory
             )
+        if previous_directory and arguments.encrypt:
+            cluster.command_line.run_command("cluster encrypt")
+            overlap_faults(cluster, generator, [])
+            cluster.command_line.run_command("cluster encrypt --wait")
         inject_faults(cluster, generator, arguments.seconds)
     check_replicas(cluster.command_line, cluster.record)
+    if arguments.encrypt:
+        check_encryption(cluster.command_line, cluster.record)
     check_deletion(cluster.command_line, gateways[0])
 
 
@@ -117,6 +124,11 @@ def main() -> int:
     )
     add_driver_options(parser)
     parser.add_argument("--tls", action="store_true", help="encrypt the connections")
+    parser.add_argument(
+        "--encrypt",
+        action="store_true",
+        help="encrypt the disks, after the upgrade if there is one",
+    )
     arguments = parser.parse_args()
     arguments.directory = arguments.directory.resolve()
     arguments.directory.mkdir(parents=True)

@@ -7,7 +7,7 @@ add_test(NAME simulator_random_variants COMMAND kobalt-simulator --seeds 300
          --scenario random_snapshots random_full_disks random_unlimited_damage random_accepted_losses)
 add_test(NAME simulator_long_outages COMMAND kobalt-simulator --seeds 200
          --scenario random_outdated_archives random_awaited_members random_long_power_cuts random_sites
-                    random_monitor_outages)
+                    random_monitor_outages random_conversions)
 add_test(NAME simulator_overloads COMMAND kobalt-simulator --scenario random_overloads --seeds 20)
 add_test(NAME simulator_directed COMMAND kobalt-simulator --scenario directed --seeds 20)
 add_test(NAME simulator_determinism COMMAND kobalt-simulator --seeds 200 --check-determinism)

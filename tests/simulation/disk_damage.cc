@@ -9,6 +9,7 @@
 #include <cstring>
 #include <vector>
 
+#include "simulation/disk_encryption.h"
 #include "simulation/disk_inspector.h"
 #include "simulation/volume_checker.h"
 #include "storage/format/index_entry.h"
@@ -50,10 +51,14 @@ FlipTarget classify_block(const Parameters& parameters, std::uint64_t offset_byt
 std::size_t flip_bits(SimulatedDisk& disk, const Parameters& parameters, Random& random,
                       FlipTarget target, double probability) {
   std::vector<std::uint64_t> offsets;
+  const std::shared_ptr<BlockCipher> cipher = find_cipher(disk, parameters);
   std::array<std::byte, kBlockBytes> block;
   for (const std::uint64_t offset_bytes : disk.list_written_offsets()) {
     if (random.generate_bool(probability)) {
       disk.read_contents(offset_bytes, block);
+      if (cipher != nullptr) {
+        cipher->decrypt_blocks(offset_bytes, block, block);
+      }
       if (target == FlipTarget::kAnyBlock ||
           target == classify_block(parameters, offset_bytes, block)) {
         // Metadata tends to occupy only the beginning of its block.

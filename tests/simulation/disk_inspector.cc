@@ -4,16 +4,18 @@
 
 #include "base/check.h"
 #include "sim/test_support.h"
+#include "simulation/disk_encryption.h"
 
 namespace kobalt {
 
 DiskInspector::DiskInspector(const Parameters& parameters, SimulatedDisk::Image image)
     : partition_count_(parameters.monitor.partition_count),
       disk_(scheduler_, parameters.disk_size_bytes),
-      device_(disk_.open_device(loop_)),
-      store_(DiskStore::create(loop_, *device_, parameters.server.store,
-                               [](const Error& /*error*/) {})) {
+      device_(disk_.open_device(loop_)) {
   disk_.restore_snapshot(std::move(image));
+  std::shared_ptr<BlockCipher> cipher = find_cipher(disk_, parameters);
+  store_ = DiskStore::create(loop_, cipher ? encrypted_device_.emplace(*device_, cipher) : *device_,
+                             parameters.server.store, [](const Error& /*error*/) {});
   open_result_ =
       run_until_result<void>(scheduler_, [this](auto callback) { store_->open_disk(callback); });
 }

@@ -8,6 +8,7 @@
 #include "sim/simulated_disk.h"
 #include "simulation/parameters.h"
 #include "storage/disk_store.h"
+#include "storage/encrypted_device.h"
 
 namespace kobalt {
 
@@ -31,6 +32,7 @@ class DiskInspector {
   SimulatedDisk disk_;
   SimulatedLoop loop_{scheduler_, "inspector"};
   std::unique_ptr<BlockDevice> device_;
+  std::optional<EncryptedDevice> encrypted_device_;
   std::unique_ptr<DiskStore> store_;
   Result<void> open_result_;
 };

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -58,6 +60,10 @@ struct Parameters {
   MonitorOptions monitor;
   ServerOptions server;
   ClientOptions client;
+
+  /// Every key that a server has generated, by disk id, for the checkers. Copies share it.
+  std::shared_ptr<std::map<std::uint64_t, Secret>> disk_keys =
+      std::make_shared<std::map<std::uint64_t, Secret>>();
 
   NetworkConditions network;
   DiskConditions disk;

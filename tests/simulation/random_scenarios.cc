@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "simulation/disk_encryption.h"
 #include "simulation/duplicate_gateways.h"
 #include "simulation/fault_schedule.h"
 #include "simulation/loss_steps.h"
@@ -55,7 +56,7 @@ void run_recoverable_faults(Scheduler& scheduler, const Sites& sites) {
     // The monitors take a gateway for down if a shortened lease ends between two of its polls.
     parameters.monitor.lease_duration = MonitorOptions().lease_duration;
   }
-  Simulation simulation(scheduler, parameters);
+  Simulation simulation(scheduler, choose_encryption(random, parameters));
   StallChecker stall_checker(simulation);
   simulation.workload.cover_volumes(
       random.choose_value({OperationKind::kRead, OperationKind::kWrite}));
@@ -86,7 +87,8 @@ void run_accepted_losses(Scheduler& scheduler, const Sites& sites) {
 }
 
 void run_unlimited_damage(Scheduler& scheduler) {
-  Simulation simulation(scheduler, generate_parameters(scheduler.get_random()));
+  const Parameters parameters = generate_parameters(scheduler.get_random());
+  Simulation simulation(scheduler, choose_encryption(scheduler.get_random(), parameters));
   StallChecker stall_checker(simulation);
   simulation.workload.cover_volumes(OperationKind::kWrite);
   run_faults(simulation, DamageLimit::kNone);
@@ -111,7 +113,8 @@ void run_faults_on_full_disks(Scheduler& scheduler) {
 
 void run_faults_with_snapshots(Scheduler& scheduler) {
   Random& random = scheduler.get_random();
-  Simulation simulation(scheduler, choose_initial_release(random, generate_parameters(random)));
+  const Parameters parameters = choose_initial_release(random, generate_parameters(random));
+  Simulation simulation(scheduler, choose_encryption(random, parameters));
   StallChecker stall_checker(simulation);
   SnapshotOperator snapshots(simulation);
   simulation.workload.cover_volumes(OperationKind::kWrite);
@@ -139,7 +142,7 @@ void run_etcd_losses(Scheduler& scheduler, const Sites& sites) {
   parameters.server_count = random.choose_value({3, 4, 6, 9});
   parameters.server_sites = sites;
   parameters.monitor.generation_page_size = random.choose_value({1, 2});
-  Simulation simulation(scheduler, parameters);
+  Simulation simulation(scheduler, choose_encryption(random, parameters));
   StallChecker stall_checker(simulation);
   Cluster& cluster = simulation.cluster;
   SnapshotOperator snapshots(simulation);
@@ -211,6 +214,7 @@ std::vector<Scenario> list_random_scenarios() {
       {"random_outdated_archives", run_outdated_archives},
       {"random_awaited_members", run_long_wait},
       {"random_long_power_cuts", run_long_power_cuts},
+      {"random_conversions", run_conversion_with_faults},
       {"random_full_disks", run_faults_on_full_disks}};
 }
 

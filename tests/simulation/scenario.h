@@ -39,6 +39,9 @@ std::vector<Scenario> list_resumption_scenarios();
 std::vector<Scenario> list_row_recovery_scenarios();
 std::vector<Scenario> list_salvage_scenarios();
 std::vector<Scenario> list_site_scenarios();
+std::vector<Scenario> list_encryption_scenarios();
+
+void run_conversion_with_faults(Scheduler& scheduler);
 std::vector<Scenario> list_snapshot_group_scenarios();
 std::vector<Scenario> list_storage_scenarios();
 std::vector<Scenario> list_upgrade_scenarios();

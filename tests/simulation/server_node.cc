@@ -6,6 +6,7 @@
 #include <limits>
 #include <utility>
 
+#include "security/disk_key.h"
 #include "server/disk/position_file.h"
 #include "simulation/violation.h"
 
@@ -80,6 +81,7 @@ std::unique_ptr<ServerNode> ServerNode::clone_machine() const {
   for (std::size_t index = 0; index < disks_.size(); ++index) {
     clone->disks_[index].restore_snapshot(disks_[index].take_snapshot());
   }
+  clone->key_store_->files = key_store_->files;
   clone->set_takeover_incarnation(std::numeric_limits<Incarnation>::max());
   return clone;
 }
@@ -109,6 +111,13 @@ void ServerNode::start_components(const RpcContext& context) {
       return make_error(ErrorCode::kNotFound, "{} does not exist", path);
     }
     return disks_[index].open_device(get_loop());
+  };
+  options.key_store = key_store_;
+  options.generate_disk_key = [this] {
+    const std::array seed{get_loop().generate_random()};
+    const Secret disk_key = derive_secret({}, "simulation", std::as_bytes(std::span(seed)));
+    get_environment().parameters.disk_keys->emplace(derive_disk_id(disk_key), disk_key);
+    return disk_key;
   };
   // Scenarios that trust flushes test the other checks of rule R10, which the file would mask.
   if (!options.trusts_flushes) {

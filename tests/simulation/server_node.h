@@ -9,6 +9,7 @@
 #include "sim/simulated_disk.h"
 #include "sim/simulated_remote_loop.h"
 #include "simulation/node.h"
+#include "simulation/simulated_key_store.h"
 
 namespace kobalt {
 
@@ -20,6 +21,8 @@ class ServerNode final : public Node {
   [[nodiscard]] ServerId get_server_id() const { return server_id_; }
   [[nodiscard]] bool is_clone() const { return is_clone_; }
   [[nodiscard]] std::deque<SimulatedDisk>& get_disks() { return disks_; }
+  /// Replacing it requires that no process runs.
+  [[nodiscard]] std::shared_ptr<SimulatedKeyStore>& get_key_store() { return key_store_; }
 
   /// Asks the server to stop, as SIGTERM does. The process ends when it has.
   void stop_cleanly();
@@ -59,6 +62,7 @@ class ServerNode final : public Node {
 
   ServerId server_id_;
   std::deque<SimulatedDisk> disks_;
+  std::shared_ptr<SimulatedKeyStore> key_store_ = std::make_shared<SimulatedKeyStore>();
   bool is_clone_;
   Incarnation takeover_incarnation_ = 0;
   std::bitset<kMaxDiskCount> missing_disks_;

@@ -8,6 +8,7 @@
 #include "protocol/messages/disk_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "simulation/dead_server_operator.h"
+#include "simulation/disk_encryption.h"
 #include "simulation/hypervisor_fleet.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/replica_comparison.h"
@@ -130,6 +131,13 @@ void Simulation::require_convergence() {
     workload.cover_volumes(OperationKind::kRead);
   }
   wait_until_replicas_identical(*this);
+  for (ServerNode& server : cluster.get_servers()) {
+    for (const SimulatedDisk& disk : server.get_disks()) {
+      if (find_cipher(disk, environment.parameters) != nullptr && shows_guest_data(disk)) {
+        report_violation("an encrypted disk of {} shows a guest's data", server.get_host());
+      }
+    }
+  }
   // A server that had only just restarted has reported its failed disks by now.
   cluster.wait_until_healthy();
   workload.cover_volumes(OperationKind::kRead);

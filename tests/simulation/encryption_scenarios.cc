@@ -1,0 +1,238 @@
+// Scenarios about encrypted disks and the custody of their keys.
+
+#include <algorithm>
+
+#include "base/map_lookup.h"
+#include "protocol/messages/disk_key_methods.h"
+#include "security/disk_key.h"
+#include "simulation/disk_encryption.h"
+#include "simulation/disk_steps.h"
+#include "simulation/fault_schedule.h"
+#include "simulation/recovery_steps.h"
+#include "simulation/scenario.h"
+#include "simulation/scenario_steps.h"
+
+namespace kobalt {
+namespace {
+
+using namespace std::chrono_literals;
+
+Parameters generate_encrypted_parameters(Scheduler& scheduler, std::size_t server_count) {
+  return enable_encryption(generate_two_disk_parameters(scheduler, server_count));
+}
+
+bool has_copy(const SimulatedKeyStore& store, std::uint64_t disk_id) {
+  const std::string* content = find_value(store.files, disk_id);
+  return content != nullptr && *content != kKeyTombstone;
+}
+
+std::vector<ServerNode*> list_holders(Simulation& simulation, std::uint64_t disk_id) {
+  std::vector<ServerNode*> holders;
+  for (ServerNode& server : simulation.cluster.get_servers()) {
+    if (has_copy(*server.get_key_store(), disk_id)) {
+      holders.push_back(&server);
+    }
+  }
+  return holders;
+}
+
+bool is_destruction_logged(Simulation& simulation, std::uint64_t disk_id) {
+  const ClusterState state = read_etcd_state(simulation);
+  return std::ranges::any_of(state.get_audit_log().get_entries(), [&](const auto& encoded) {
+    const proto::AuditEntry entry = AuditLog::decode_entry(encoded.second);
+    return entry.action() == "disk.key_destroyed" &&
+           entry.target() == fmt::format("disk {:016x}", disk_id);
+  });
+}
+
+void wait_for_destruction(Simulation& simulation, std::uint64_t disk_id) {
+  simulation.cluster.wait_until("the key's destruction is logged",
+                                [&] { return is_destruction_logged(simulation, disk_id); });
+  require_condition(list_holders(simulation, disk_id).empty(), "no server has the logged key");
+}
+
+/// Does what `kobalt disk key restore` does.
+void restore_keys(Simulation& simulation, ServerNode& server) {
+  proto::ListDiskKeysRequest request;
+  request.set_server_id(server.get_server_id());
+  request.set_includes_sealed_keys(true);
+  simulation.cluster.wait_until("the monitors have a sealed key of each disk", [&] {
+    const auto reply = simulation.cluster.get_operator().execute_request(kListDiskKeys, request);
+    for (const proto::SealedKey& sealed : reply.sealed_keys()) {
+      server.get_key_store()->files[sealed.disk_id()] = encode_key_file(
+          sealed, unseal_disk_key(sealed.ciphertext(), kSimulatedRecoveryKey, sealed.disk_id()));
+    }
+    return std::ranges::all_of(reply.keys(), [&](const proto::ListedKey& key) {
+      return has_copy(*server.get_key_store(), key.record().disk_id());
+    });
+  });
+}
+
+/// Returns the previous key store.
+std::shared_ptr<SimulatedKeyStore> replace_boot_device(Simulation& simulation, ServerNode& server) {
+  server.lose_power();
+  auto previous = std::exchange(server.get_key_store(), std::make_shared<SimulatedKeyStore>());
+  restore_keys(simulation, server);
+  server.start_process();
+  simulation.cluster.wait_until_healthy();
+  return previous;
+}
+
+void remove_first_disk(Simulation& simulation, ServerNode& server) {
+  server.retire_disk(0);
+  set_disk_goal(simulation, server, 0, proto::DISK_GOAL_REMOVE);
+}
+
+/// Every boot device is lost in turn, so each key survives only through its renewed copies.
+void replace_every_boot_device(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_encrypted_parameters(scheduler, 5));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  const std::size_t key_count = simulation.environment.parameters.disk_keys->size();
+  for (ServerNode& server : simulation.cluster.get_servers()) {
+    replace_boot_device(simulation, server);
+  }
+  simulation.require_convergence();
+  require_condition(simulation.environment.parameters.disk_keys->size() == key_count,
+                    "no disk is formatted again");
+  for (const auto& [disk_id, disk_key] : *simulation.environment.parameters.disk_keys) {
+    require_condition(list_holders(simulation, disk_id).size() == 4, "each key has four copies");
+    const std::string sealed =
+        seal_disk_key(disk_key, derive_recovery_public_key(kSimulatedRecoveryKey)).value();
+    const std::string state = read_etcd_state(simulation).build_snapshot().SerializeAsString();
+    require_condition(state.find(sealed) == std::string::npos &&
+                          state.find(to_string_view(disk_key)) == std::string::npos,
+                      "etcd has no key");
+  }
+}
+
+void destroy_key_with_holder_down(Scheduler& scheduler) {
+  Parameters parameters = generate_encrypted_parameters(scheduler, 5);
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& owner = simulation.cluster.get_server(1);
+  const std::uint64_t disk_id = fetch_disk(simulation, owner, 0).report().disk_id();
+  ServerNode& holder = *list_holders(simulation, disk_id).back();
+  holder.lose_power();
+  wait_until_replaced(simulation, holder);
+  remove_first_disk(simulation, owner);
+  simulation.cluster.wait_until("the running servers have erased the key",
+                                [&] { return list_holders(simulation, disk_id).size() == 1; });
+  MonitorNode& leader = find_leader(simulation);
+  leader.crash_process();
+  leader.start_process();
+  scheduler.run_for(8s);
+  require_condition(!is_destruction_logged(simulation, disk_id), "the log waits for the last copy");
+  require_condition(simulation.cluster.list_problems().find(fmt::format(
+                        "remains on server {} ", holder.get_server_id())) != std::string::npos,
+                    "the status names the last copy");
+  holder.start_process();
+  wait_for_destruction(simulation, disk_id);
+  simulation.require_convergence();
+}
+
+void destroy_key_on_previous_boot_device(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_encrypted_parameters(scheduler, 4));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& owner = simulation.cluster.get_server(1);
+  const std::uint64_t disk_id = fetch_disk(simulation, owner, 0).report().disk_id();
+  const auto previous_store = replace_boot_device(simulation, owner);
+  remove_first_disk(simulation, owner);
+  simulation.cluster.wait_until("the servers have erased the key",
+                                [&] { return list_holders(simulation, disk_id).empty(); });
+  scheduler.run_for(5s);
+  require_condition(
+      has_copy(*previous_store, disk_id) && !is_destruction_logged(simulation, disk_id),
+      "the log waits for the previous boot device");
+  proto::ForgetKeyCopiesRequest request;
+  request.set_server_id(owner.get_server_id());
+  simulation.cluster.get_operator().execute_request(kForgetKeyCopies, request);
+  wait_for_destruction(simulation, disk_id);
+  simulation.require_convergence();
+}
+
+/// An empty disk is released while it is missing, and returns while its server still has its key.
+void return_disk_with_retired_key(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_encrypted_parameters(scheduler, 4));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& owner = simulation.cluster.get_server(1);
+  const std::uint64_t disk_id = fetch_disk(simulation, owner, 0).report().disk_id();
+  set_disk_goal(simulation, owner, 0, proto::DISK_GOAL_DRAIN);
+  wait_for_disk_state(simulation, owner, 0, proto::DISK_STATE_DRAINED);
+  simulation.require_convergence();
+  owner.crash_process();
+  owner.set_disk_missing(0, true);
+  owner.get_key_store()->is_read_only = true;
+  owner.start_process();
+  simulation.cluster.wait_until("the other servers have erased the key",
+                                [&] { return list_holders(simulation, disk_id).size() == 1; });
+  owner.crash_process();
+  owner.set_disk_missing(0, false);
+  owner.get_key_store()->is_read_only = false;
+  owner.start_process();
+  wait_for_disk_state(simulation, owner, 0, proto::DISK_STATE_UP);
+  require_condition(fetch_disk(simulation, owner, 0).report().disk_id() != disk_id,
+                    "the disk has a new key");
+  wait_for_destruction(simulation, disk_id);
+  simulation.require_convergence();
+}
+
+void convert_disks(Scheduler& scheduler, bool has_faults) {
+  Parameters parameters =
+      generate_two_disk_parameters(scheduler, scheduler.get_random().choose_value({3, 4}));
+  parameters.disk_size_bytes = 16 << 20;
+  if (parameters.server_count == 4) {
+    parameters.disk_count = scheduler.get_random().choose_value({1, 2});
+  }
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  const auto count_disks = [&](auto predicate) {
+    std::ptrdiff_t count = 0;
+    for (ServerNode& server : simulation.cluster.get_servers()) {
+      count += std::ranges::count_if(server.get_disks(), predicate);
+    }
+    return count;
+  };
+  require_condition(count_disks(shows_guest_data) > 0, "the disks show the guests' data at first");
+  proto::SetDiskEncryptionRequest request;
+  request.mutable_encryption()->set_recovery_public_key(
+      derive_recovery_public_key(kSimulatedRecoveryKey));
+  simulation.cluster.get_operator().execute_request(kSetDiskEncryption, request);
+  simulation.workload.start_load();
+  if (has_faults) {
+    scheduler.run_for(simulation.random.generate_duration(0s, 10s));
+    {
+      const FaultSchedule schedule(simulation, DamageLimit::kOneServer);
+      scheduler.run_for(simulation.random.generate_duration(2s, 10s));
+    }
+    simulation.remove_faults();
+  }
+  const auto count_unencrypted_disks = [&] {
+    const auto reply = simulation.cluster.get_operator().execute_request(kListDisks, {});
+    return std::ranges::count_if(reply.disks(), [](const proto::ListedDisk& disk) {
+      return !disk.report().is_encrypted() && disk.state() != proto::DISK_STATE_DRAINED;
+    });
+  };
+  for (auto count = count_unencrypted_disks(); count > 0 && !has_faults; --count) {
+    simulation.cluster.wait_until("another disk is encrypted",
+                                  [&] { return count_unencrypted_disks() < count; });
+  }
+  simulation.require_convergence();
+  require_condition(has_faults || count_disks(shows_guest_data) == 0,
+                    "no disk shows a guest's data");
+}
+
+void convert_disks_under_load(Scheduler& scheduler) { convert_disks(scheduler, false); }
+
+}  // namespace
+
+void run_conversion_with_faults(Scheduler& scheduler) { convert_disks(scheduler, true); }
+
+std::vector<Scenario> list_encryption_scenarios() {
+  return {{"replace_every_boot_device", replace_every_boot_device},
+          {"destroy_key_with_holder_down", destroy_key_with_holder_down},
+          {"destroy_key_on_previous_boot_device", destroy_key_on_previous_boot_device},
+          {"return_disk_with_retired_key", return_disk_with_retired_key},
+          {"convert_disks_under_load", convert_disks_under_load}};
+}
+
+}  // namespace kobalt
