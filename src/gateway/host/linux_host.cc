@@ -13,6 +13,7 @@
 
 #include "config/process_stat.h"
 #include "config/text_file.h"
+#include "gateway/host/checkpoint_file.h"
 #include "io/file_descriptor.h"
 #include "protocol/messages/gateway_methods.h"
 #include "security/secret.h"
@@ -32,6 +33,12 @@ std::optional<State> read_state(const std::filesystem::path& path) {
   const Result<std::string> bytes = read_text_file(path);
   State state;
   return bytes && state.ParseFromString(*bytes) ? std::optional(state) : std::nullopt;
+}
+
+std::optional<proto::ExportCheckpoint> read_checkpoint(const std::filesystem::path& path) {
+  const std::optional<std::string> bytes = read_checkpoint_file(path);
+  proto::ExportCheckpoint checkpoint;
+  return bytes && checkpoint.ParseFromString(*bytes) ? std::optional(checkpoint) : std::nullopt;
 }
 
 /// Release 0.2.0 also serves an export at its address of release 0.1.0, which a guest may still
@@ -164,7 +171,7 @@ std::vector<ExportKey> LinuxHost::list_checkpoints() const {
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(state_directory_, error)) {
     const auto checkpoint = entry.path().extension() == kCheckpointExtension
-                                ? read_state<proto::ExportCheckpoint>(entry.path())
+                                ? read_checkpoint(entry.path())
                                 : std::nullopt;
     if (checkpoint && !checkpoint->attachment().volume().layers().bounds().empty()) {
       keys.push_back(get_export_key(checkpoint->attachment().volume()));
@@ -174,12 +181,13 @@ std::vector<ExportKey> LinuxHost::list_checkpoints() const {
 }
 
 std::optional<proto::ExportCheckpoint> LinuxHost::load_checkpoint(const ExportKey& key) const {
-  return read_state<proto::ExportCheckpoint>(get_checkpoint_path(key));
+  return read_checkpoint(get_checkpoint_path(key));
 }
 
 Result<void> LinuxHost::save_checkpoint(const ExportKey& key,
                                         const proto::ExportCheckpoint& checkpoint) {
-  Result<void> saved = write_text_file(get_checkpoint_path(key), checkpoint.SerializeAsString());
+  Result<void> saved =
+      write_checkpoint_file(get_checkpoint_path(key), checkpoint.SerializeAsString());
   if (!saved) {
     remove_checkpoint(key);
   }

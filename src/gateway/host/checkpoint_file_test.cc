@@ -1,0 +1,38 @@
+#include "gateway/host/checkpoint_file.h"
+
+#include <gtest/gtest.h>
+
+#include <chrono>
+#include <thread>
+
+#include "io/test_support.h"
+
+namespace kobalt {
+namespace {
+
+TEST(CheckpointFileTest, RestoredCopyIsInvalid) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path("1.checkpoint");
+  const std::filesystem::path copy_path = directory.get_path("copy");
+  ASSERT_TRUE(write_checkpoint_file(path, "first"));
+  EXPECT_EQ(read_checkpoint_file(path), "first");
+  std::filesystem::copy_file(path, copy_path);
+  // File times have the granularity of the kernel's tick, which is at most 10 ms.
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+
+  // A file system may give the second replacement the number of the first inode.
+  for (const char* content : {"second", "third"}) {
+    ASSERT_TRUE(write_checkpoint_file(path, content));
+    EXPECT_EQ(read_checkpoint_file(path), content);
+    std::filesystem::copy_file(copy_path, path, std::filesystem::copy_options::overwrite_existing);
+    EXPECT_EQ(read_checkpoint_file(path), std::nullopt);
+  }
+
+  std::filesystem::remove(path);
+  EXPECT_EQ(read_checkpoint_file(path), std::nullopt);
+  std::filesystem::copy_file(copy_path, path);
+  EXPECT_EQ(read_checkpoint_file(path), std::nullopt);
+}
+
+}  // namespace
+}  // namespace kobalt
