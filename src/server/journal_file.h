@@ -18,7 +18,7 @@ class JournalFile {
 
   virtual ~JournalFile() = default;
 
-  /// Returns an empty string if there is no content from this boot.
+  /// Returns an empty string unless the file is as a JournalFile of this boot has left it.
   [[nodiscard]] virtual std::string read_content() const = 0;
   /// Requires that this object has committed a replacement.
   virtual Result<void> append_content(std::string_view bytes) = 0;

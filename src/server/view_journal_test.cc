@@ -35,6 +35,11 @@ class ViewJournalTest : public testing::Test {
     ASSERT_TRUE(view_.apply_update(update));
   }
 
+  void replace_content(const std::string& content) {
+    ASSERT_TRUE(file_->append_replacement(content));
+    ASSERT_TRUE(file_->commit_replacement());
+  }
+
   void expect_saved_generations(VolumeId volume_count) {
     const std::optional<SavedView> saved = journal_.load_view();
     ASSERT_TRUE(saved);
@@ -76,9 +81,27 @@ TEST_F(ViewJournalTest, IgnoresAnIncompleteLastRecord) {
   journal_.record_registration(registration_);
   journal_.record_stop();
   EXPECT_TRUE(journal_.load_view().value().is_stop_sent);
-  std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 1);
+  std::string content = file_->read_content();
+  content.pop_back();
+  replace_content(content);
   EXPECT_FALSE(journal_.load_view().value().is_stop_sent);
   expect_saved_generations(10);
+}
+
+TEST_F(ViewJournalTest, IsAbsentAfterTheLossOfARecordThatWasActedOn) {
+  journal_.record_registration(registration_);
+  journal_.record_stop();
+  std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 1);
+  EXPECT_FALSE(journal_.load_view());
+}
+
+TEST_F(ViewJournalTest, IsAbsentIfARecordIsDamaged) {
+  advance_generations(10);
+  journal_.record_registration(registration_);
+  std::string content = file_->read_content();
+  content[content.size() / 2] ^= 1;
+  replace_content(content);
+  EXPECT_FALSE(journal_.load_view());
 }
 
 TEST_F(ViewJournalTest, IsAbsentAfterAnErrorUntilItCanBeWrittenAgain) {
