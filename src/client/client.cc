@@ -95,7 +95,7 @@ bool Client::poll_server_map(const proto::ServerAddresses& addresses) {
         rpc_context_, context_->servers,
         std::vector(addresses.addresses().begin(), addresses.addresses().end()));
   }
-  return map_bootstrap_ && map_bootstrap_->is_complete();
+  return map_bootstrap_ && map_bootstrap_->poll_map();
 }
 
 std::unique_ptr<Volume> Client::continue_snapshot(const proto::AttachmentCheckpoint& checkpoint) {

@@ -78,8 +78,8 @@ class Client {
 
   /// `handler` runs whenever the map has a new address.
   void set_address_handler(std::function<void(const proto::ServerAddresses&)> handler);
-  /// Returns whether a server has supplied a map with which checkpoints can be continued. The first
-  /// call with any `addresses` starts to ask them.
+  /// Returns whether a server has supplied a map with which checkpoints can be continued. Until
+  /// then, calls ask the servers at the first nonempty `addresses`.
   [[nodiscard]] bool poll_server_map(const proto::ServerAddresses& addresses);
   /// Attaches a snapshot without the monitors. Requires that poll_server_map has returned true.
   [[nodiscard]] std::unique_ptr<Volume> continue_snapshot(

@@ -132,6 +132,24 @@ void delay_writes_of_crashed_gateway(Scheduler& scheduler) {
   require_new_generation(simulation, guest, 1);
 }
 
+/// The successor's first requests for the map get no reply, as after the loss of a site.
+void restart_gateway_beside_silent_servers(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_resumption_parameters(scheduler, 24));
+  ExportedGuest guest(simulation);
+  const auto replicas = shuffle_replicas(simulation);
+  guest.require_cover(kWrite);
+  crash_monitors(simulation);
+  for (const ServerNode& server : simulation.cluster.get_servers()) {
+    set_separated(simulation, guest.get_gateway(), server,
+                  std::ranges::count(replicas, &server) == 0);
+  }
+  for (int round = 0; round < 4; ++round) {
+    restart_process(guest.get_gateway());
+    require_condition(guest.try_cover(kRead, 5s), "silent servers do not delay the successor");
+  }
+  require_new_generation(simulation, guest, 1);
+}
+
 void stop_gateway_around_monitor_outage(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_resumption_parameters(scheduler));
   ExportedGuest guest(simulation);
@@ -435,6 +453,7 @@ void run_monitor_outages(Scheduler& scheduler) {
 std::vector<Scenario> list_resumption_scenarios() {
   return {{"restart_gateway_without_monitors", restart_gateway_without_monitors},
           {"delay_writes_of_crashed_gateway", delay_writes_of_crashed_gateway},
+          {"restart_gateway_beside_silent_servers", restart_gateway_beside_silent_servers},
           {"stop_gateway_around_monitor_outage", stop_gateway_around_monitor_outage},
           {"restart_fenced_gateway_without_monitors", restart_fenced_gateway_without_monitors},
           {"restart_gateway_beside_unverified_copy", restart_gateway_beside_unverified_copy},
