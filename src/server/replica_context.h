@@ -67,8 +67,7 @@ struct ReplicaContext {
   }
   /// For a reply. See Disk::publish_position.
   [[nodiscard]] DiskPosition get_position(const Disk& disk) const {
-    return {incarnation, disk.get_index(),
-            tag_position(disk.get_record(), incarnation, disk.publish_position())};
+    return tag_position(disk.get_record(), incarnation, disk.publish_position());
   }
   /// Whether the row and its members' incarnations are those of `epoch`, and have been since.
   [[nodiscard]] bool is_unchanged_since(PartitionId partition_id, Epoch epoch) const {

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import nbd
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, wait_until
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, STALL_SECONDS, wait_until
+from disk_steps import create_blank_disk, list_disks
 from verified_load import (
     NEW_BLOCK,
     OLD_BLOCK,
@@ -105,6 +106,23 @@ def test_restarted_servers_serve_without_monitors(start_cluster, signal_number):
     cluster.start_processes("monitor-1")
     cluster.check_replicas_identical()
     check_blocks(handle, NEW_BLOCK)
+
+
+def test_added_disk_serves_after_a_restart_without_monitors(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER, encrypt=True)
+    (old_path,) = cluster.get_disk_paths("server-1")
+    new_path = create_blank_disk(cluster.directory / "added", 128 * MIB)
+    # The refused path takes a disk index, which the next process gives to the added disk.
+    cluster.run_refused("disk", "add", cluster.directory / "missing", "--server", 1)
+    cluster.run_kobalt("disk", "add", new_path, "--server", 1)
+    cluster.run_kobalt("disk", "remove", list_disks(cluster)[old_path]["id"])
+    wait_until(lambda: old_path not in list_disks(cluster), "the first disk is removed")
+    handle = connect_nbd(create_written_volume(cluster))
+    cluster.kill_processes("monitor-1", "server-2")
+
+    restart_processes(cluster, "server-1")
+    check_blocks(handle, OLD_BLOCK)
+    write_blocks(handle, NEW_BLOCK)
 
 
 def test_rolled_back_disk_does_not_serve_without_monitors(start_cluster):

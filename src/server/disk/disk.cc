@@ -166,7 +166,7 @@ const proto::IncarnationEntry* Disk::find_resumable_entry() const {
 
 bool Disk::can_resume(Incarnation incarnation) const {
   const proto::IncarnationEntry* entry = find_resumable_entry();
-  return entry != nullptr && entry->incarnation() == incarnation && entry->disk_index() == index_;
+  return entry != nullptr && entry->incarnation() == incarnation;
 }
 
 void Disk::prepare_resumption(Callback<void> callback) {

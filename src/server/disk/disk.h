@@ -136,8 +136,8 @@ class Disk {
 
   /// `was_stopped_cleanly` refers to the previous incarnation.
   void start_serving(bool was_stopped_cleanly);
-  /// Rule R15: whether the disk served in `incarnation` until an earlier process ended, at the same
-  /// index, and has lost no commit since.
+  /// Rule R15: whether the disk served in `incarnation` until an earlier process ended, and has
+  /// lost no commit since.
   [[nodiscard]] bool can_resume(Incarnation incarnation) const;
   /// Reopens the incarnation in the record. Requires can_resume, and must precede resume_serving.
   void prepare_resumption(Callback<void> callback);

@@ -20,7 +20,7 @@ proto::DiskRecord create_record(std::uint64_t position_key) {
 proto::DiskPosition create_report(const proto::DiskRecord& record, LogPosition log_position) {
   proto::DiskPosition position;
   position.set_incarnation(kIncarnation);
-  position.set_log_position(tag_position(record, kIncarnation, log_position));
+  position.set_log_position(tag_position(record, kIncarnation, log_position).log_position);
   return position;
 }
 

@@ -59,14 +59,15 @@ std::uint64_t compute_siphash(std::array<std::uint64_t, 2> key,
   return state[0] ^ state[1] ^ state[2] ^ state[3];
 }
 
-LogPosition tag_position(const proto::DiskRecord& record, Incarnation incarnation,
-                         LogPosition position) {
+DiskPosition tag_position(const proto::DiskRecord& record, Incarnation incarnation,
+                          LogPosition position) {
   const proto::IncarnationEntry* entry = find_entry(record, incarnation);
   if (entry == nullptr) {
-    return 0;
+    return {.incarnation = incarnation};
   }
-  return entry->has_position_key() ? append_tag(*entry, std::min(position, kMaxTaggedPosition))
-                                   : position;
+  return {incarnation, static_cast<std::uint16_t>(entry->disk_index()),
+          entry->has_position_key() ? append_tag(*entry, std::min(position, kMaxTaggedPosition))
+                                    : position};
 }
 
 PositionVerdict check_reported_position(const proto::DiskRecord& record,

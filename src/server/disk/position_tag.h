@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/types.h"
+#include "protocol/messages/block_messages.h"
 #include "protocol/messages/server.pb.h"
 #include "server/disk_record.pb.h"
 
@@ -24,9 +25,11 @@ enum class PositionVerdict : std::uint8_t {
 /// SipHash-2-4 of 16 bytes. Both arguments are little-endian.
 std::uint64_t compute_siphash(std::array<std::uint64_t, 2> key, std::array<std::uint64_t, 2> words);
 
-/// Returns the form of `position` that the replies of `incarnation` carry.
-LogPosition tag_position(const proto::DiskRecord& record, Incarnation incarnation,
-                         LogPosition position);
+/// Returns the form of `position` that the replies of `incarnation` carry. Its disk index is the
+/// one at the registration, which a process that continues the incarnation may not share (rule
+/// R15).
+DiskPosition tag_position(const proto::DiskRecord& record, Incarnation incarnation,
+                          LogPosition position);
 
 /// Once `is_finalized`, a position without a tag is no evidence.
 PositionVerdict check_reported_position(const proto::DiskRecord& record,
