@@ -42,7 +42,7 @@ class AvailabilityProbe:
                 self._lose_two_servers,
                 self._lose_migration_holder,
                 self._lose_server_during_commands,
-                self._restart_without_control_plane,
+                lambda: self._restart_without_control_plane(generator),
             ]
         )
 
@@ -50,6 +50,11 @@ class AvailabilityProbe:
         """Requires a healthy cluster."""
         self._start_probe(self._target, range(CHUNK_COUNT)).wait_until_finished()
         next(self._scenarios)()
+
+    def run_restart_scenario(self, generator: random.Random) -> None:
+        """Requires a healthy cluster."""
+        self._start_probe(self._target, range(CHUNK_COUNT)).wait_until_finished()
+        self._restart_without_control_plane(generator)
 
     def _lose_server(self) -> None:
         fault = self._choose_fault(choose_server(self._cluster, self._random))
@@ -73,12 +78,12 @@ class AvailabilityProbe:
             "without the monitors, etcd and one server",
         )
 
-    def _restart_without_control_plane(self) -> None:
+    def _restart_without_control_plane(self, generator: random.Random) -> None:
         cluster = self._cluster
-        daemons = self._random.sample(cluster.get_daemons("server"), 4)
+        daemons = generator.sample(cluster.get_daemons("server"), 4)
         daemons.append(cluster.get_daemons("gateway")[0])
         for _ in kill_daemons(cluster, cluster.get_daemons("monitor", "etcd")):
-            restart_daemons(cluster, self._random, daemons)
+            restart_daemons(cluster, generator, daemons)
             # A process waits a few seconds for the monitors before it resumes without them.
             self._probe_during(
                 iter([None]),

@@ -1,6 +1,7 @@
 """Runs a cluster under recorded load and random faults, then checks the records. Needs root."""
 
 import argparse
+import copy
 import itertools
 import random
 import signal
@@ -80,6 +81,10 @@ def run_round(cluster: Cluster, generator: random.Random, major_fault: faults.Fa
 def inject_faults(cluster: Cluster, generator: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds
     probe = AvailabilityProbe(cluster, generator)
+    # A short run ends before the probe's cycle reaches this scenario.
+    cluster.wait_until_healthy()
+    probe.run_restart_scenario(copy.copy(generator))
+    cluster.wait_until_healthy()
     major_faults = [*faults.DAMAGING_FAULTS, corrupt_structures, *faults.MEMBERSHIP_FAULTS]
     major_faults += [inject_transient_errors, lose_writes]
     generator.shuffle(major_faults)
