@@ -231,6 +231,8 @@ def test_join_takes_over_disks_only_with_a_confirmation(tmp_path):
         deployment.start_server(1)
         wait_until(lambda: deployment.query_json("server", "list"), "the server registers")
         shutil.copy(tmp_path / "disk-1", tmp_path / "disk-2")
+        (key_directory,) = tmp_path.glob("server-1/credentials/disk-keys-*")
+        shutil.copytree(key_directory, tmp_path / "server-2/credentials" / key_directory.name)
         arguments = ("server-2", "server", *deployment.get_server_arguments(2), "--id=1")
         process = deployment.join_machine(*arguments, check=False)
         assert process.returncode == 1
