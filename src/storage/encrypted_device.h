@@ -16,6 +16,7 @@ class EncryptedDevice final : public BlockDevice {
 
   [[nodiscard]] std::uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
   [[nodiscard]] bool is_memory() const override { return device_.is_memory(); }
+  [[nodiscard]] bool has_queue() const override { return device_.has_queue(); }
   [[nodiscard]] BlockCipher* get_cipher() const override { return cipher_.get(); }
   void read_blocks(std::uint64_t offset_bytes, Buffer destination,
                    Callback<void> callback) override;
