@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/strip.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
 
@@ -135,13 +136,18 @@ std::filesystem::path get_default_recovery_key_path(const ClusterConfig& config)
 
 Result<Secret> load_recovery_key(const std::filesystem::path& path) {
   return read_private_file(path).and_then([&](const std::string& text) -> Result<Secret> {
-    const std::string line(absl::StripAsciiWhitespace(text));
+    // A key that was typed from paper may have capitals, spaces and line breaks.
+    std::string line = absl::AsciiStrToLower(absl::StripPrefix(text, "\xEF\xBB\xBF"));
+    std::erase_if(line, absl::ascii_isspace);
     const std::string digits =
         line.substr(std::min(line.size(), kRecoveryKeyPrefix.size()), 2 * sizeof(Secret));
     const std::optional<Secret> key = parse_secret(absl::HexStringToBytes(digits));
     if (!key || format_recovery_key(*key) != line) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} is not a disk recovery key, or fails its checksum", path.string());
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "{} is not a disk recovery key, or fails its checksum; expected ASCII text with "
+          "`{}` and 72 hexadecimal digits",
+          path.string(), kRecoveryKeyPrefix);
     }
     return *key;
   });

@@ -1,5 +1,6 @@
 #include "security/disk_key.h"
 
+#include <absl/strings/ascii.h>
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
 #include <unistd.h>
@@ -102,6 +103,17 @@ TEST_F(KeyDirectoryTest, RecoveryKeyIsCreatedOnceAndVerified) {
     ASSERT_TRUE(write_private_file(directory / "key", text));
     EXPECT_EQ(get_error_code(obtain_recovery_public_key(directory / "key")),
               ErrorCode::kInvalidArgument);
+  }
+}
+
+TEST_F(KeyDirectoryTest, RecoveryKeyMayBeTypedOrSavedByAnEditor) {
+  ASSERT_TRUE(create_private_directory(directory));
+  ASSERT_TRUE(save_recovery_key(directory / "key", kRecoveryKey));
+  const std::string saved = read_text_file(directory / "key").value();
+  for (const std::string& text : {"\xEF\xBB\xBF" + saved, absl::AsciiStrToUpper(saved),
+                                  saved.substr(0, 80) + " \r\n" + saved.substr(80)}) {
+    ASSERT_TRUE(write_private_file(directory / "key", text));
+    EXPECT_EQ(load_recovery_key(directory / "key"), kRecoveryKey) << text;
   }
 }
 
