@@ -11,6 +11,7 @@
 #include "simulation/recovery_steps.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
+#include "storage/format/layout.h"
 
 namespace kobalt {
 namespace {
@@ -176,10 +177,142 @@ void return_disk_with_retired_key(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// HANG-135: a controller fails for so long that the keys of all its disks are destroyed.
+void restart_server_with_only_destroyed_keys(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_encrypted_parameters(scheduler, 4));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& owner = simulation.cluster.get_server(1);
+  const std::array disk_ids{fetch_disk(simulation, owner, 0).report().disk_id(),
+                            fetch_disk(simulation, owner, 1).report().disk_id()};
+  DiskConditions conditions = simulation.environment.parameters.disk;
+  conditions.read_error_probability = conditions.write_error_probability = 1;
+  owner.set_disk_conditions(conditions);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  for (const std::uint64_t disk_id : disk_ids) {
+    wait_for_destruction(simulation, disk_id);
+  }
+  owner.lose_power();
+  owner.set_disk_conditions(simulation.environment.parameters.disk);
+  owner.start_process();
+  wait_for_disk_state(simulation, owner, 0, proto::DISK_STATE_UP);
+  wait_for_disk_state(simulation, owner, 1, proto::DISK_STATE_UP);
+  simulation.require_convergence();
+}
+
+/// DATA-115.
+void start_server_with_unreadable_key_file(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_encrypted_parameters(scheduler, 3));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& owner = simulation.cluster.get_server(1);
+  SimulatedKeyStore& store = *owner.get_key_store();
+  const std::uint64_t disk_id = fetch_disk(simulation, owner, 0).report().disk_id();
+  owner.crash_process();
+  store.unreadable_disk_id = disk_id;
+  owner.start_process();
+  wait_for_disk_state(simulation, owner, 0, proto::DISK_STATE_OFFLINE);
+  scheduler.run_for(2s);
+  require_condition(extract_disk_key(disk_id, store.files.at(disk_id)).has_value(),
+                    "the unreadable file still has the key");
+  store.unreadable_disk_id.reset();
+  simulation.require_convergence();
+}
+
+/// DATA-116: one holder has lost its copy and cannot store another. A second has a tombstone, as
+/// after a recovery from an archive that predates the removal of the key's server.
+void replace_holders_that_cannot_store_key(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_encrypted_parameters(scheduler, 6));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  const std::uint64_t disk_id =
+      fetch_disk(simulation, simulation.cluster.get_server(1), 0).report().disk_id();
+  const auto wait_for_four_copies = [&] {
+    simulation.cluster.wait_until("the key has four copies",
+                                  [&] { return list_holders(simulation, disk_id).size() == 4; });
+  };
+  wait_for_four_copies();
+  const std::vector<ServerNode*> holders = list_holders(simulation, disk_id);
+  SimulatedKeyStore& failed_store = *holders.at(1)->get_key_store();
+  failed_store.is_read_only = true;
+  failed_store.files.erase(disk_id);
+  wait_for_four_copies();
+  holders.at(2)->get_key_store()->files[disk_id] = kKeyTombstone;
+  wait_for_four_copies();
+  failed_store.is_read_only = false;
+  simulation.require_convergence();
+}
+
+void start_encryption(Simulation& simulation, bool is_paused = false) {
+  proto::SetDiskEncryptionRequest request;
+  request.mutable_encryption()->set_recovery_public_key(
+      derive_recovery_public_key(kSimulatedRecoveryKey));
+  request.mutable_encryption()->set_is_paused(is_paused);
+  simulation.cluster.get_operator().execute_request(kSetDiskEncryption, request);
+}
+
+void wait_for_encrypted_disk(Simulation& simulation, const ServerNode& server, std::size_t index) {
+  simulation.cluster.wait_until("the disk is encrypted and up", [&] {
+    const proto::ListedDisk disk = fetch_disk(simulation, server, index);
+    return disk.report().is_encrypted() && disk.state() == proto::DISK_STATE_UP;
+  });
+}
+
+Parameters generate_conversion_parameters(Scheduler& scheduler, std::size_t server_count) {
+  Parameters parameters = generate_two_disk_parameters(scheduler, server_count);
+  parameters.disk_size_bytes = 16 << 20;
+  return parameters;
+}
+
+/// HANG-137.
+void convert_disks_with_read_only_boot_device(Scheduler& scheduler) {
+  Parameters parameters = generate_conversion_parameters(scheduler, 4);
+  parameters.disk_count = 1;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& read_only_server = simulation.cluster.get_server(1);
+  const std::uint64_t disk_id = fetch_disk(simulation, read_only_server, 0).report().disk_id();
+  read_only_server.get_key_store()->is_read_only = true;
+  start_encryption(simulation);
+  for (const ServerId server_id : {2, 3, 4}) {
+    wait_for_encrypted_disk(simulation, simulation.cluster.get_server(server_id), 0);
+  }
+  const proto::ListedDisk disk = fetch_disk(simulation, read_only_server, 0);
+  require_condition(disk.state() == proto::DISK_STATE_UP && disk.report().disk_id() == disk_id,
+                    "the disk whose key could not be saved still serves");
+  read_only_server.get_key_store()->is_read_only = false;
+  wait_for_encrypted_disk(simulation, read_only_server, 0);
+  simulation.require_convergence();
+}
+
+/// SEC-20: an unencrypted disk that has lost its header looks blank.
+void convert_disk_with_zeroed_header(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_conversion_parameters(scheduler, 4));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  start_encryption(simulation, /*is_paused=*/true);
+  auto& servers = simulation.cluster.get_servers();
+  ServerNode& server = *std::ranges::find_if(
+      servers, [](ServerNode& candidate) { return shows_guest_data(candidate.get_disks()[0]); });
+  SimulatedDisk& disk = server.get_disks()[0];
+  server.lose_power();
+  SimulatedDisk::Image image = disk.take_snapshot();
+  absl::erase_if(image, [](const auto& block) {
+    return block.first < storage::Geometry::kHeaderBlocks * kBlockBytes;
+  });
+  disk.restore_snapshot(std::move(image));
+  server.start_process();
+  simulation.cluster.wait_until("the disk is erased or encrypted", [&] {
+    const proto::ListedDisk listed = fetch_disk(simulation, server, 0);
+    return listed.report().is_encrypted() ||
+           (listed.has_report() && !listed.report().is_registered());
+  });
+  server.lose_power();
+  server.start_process();
+  wait_for_encrypted_disk(simulation, server, 0);
+  require_condition(!shows_guest_data(disk), "the encrypted disk shows no guest's data");
+  simulation.require_convergence();
+}
+
 void convert_disks(Scheduler& scheduler, bool has_faults) {
   Parameters parameters =
-      generate_two_disk_parameters(scheduler, scheduler.get_random().choose_value({3, 4}));
-  parameters.disk_size_bytes = 16 << 20;
+      generate_conversion_parameters(scheduler, scheduler.get_random().choose_value({3, 4}));
   if (parameters.server_count == 4) {
     parameters.disk_count = scheduler.get_random().choose_value({1, 2});
   }
@@ -193,10 +326,7 @@ void convert_disks(Scheduler& scheduler, bool has_faults) {
     return count;
   };
   require_condition(count_disks(shows_guest_data) > 0, "the disks show the guests' data at first");
-  proto::SetDiskEncryptionRequest request;
-  request.mutable_encryption()->set_recovery_public_key(
-      derive_recovery_public_key(kSimulatedRecoveryKey));
-  simulation.cluster.get_operator().execute_request(kSetDiskEncryption, request);
+  start_encryption(simulation);
   simulation.workload.start_load();
   if (has_faults) {
     scheduler.run_for(simulation.random.generate_duration(0s, 10s));
@@ -232,6 +362,11 @@ std::vector<Scenario> list_encryption_scenarios() {
           {"destroy_key_with_holder_down", destroy_key_with_holder_down},
           {"destroy_key_on_previous_boot_device", destroy_key_on_previous_boot_device},
           {"return_disk_with_retired_key", return_disk_with_retired_key},
+          {"restart_server_with_only_destroyed_keys", restart_server_with_only_destroyed_keys},
+          {"start_server_with_unreadable_key_file", start_server_with_unreadable_key_file},
+          {"replace_holders_that_cannot_store_key", replace_holders_that_cannot_store_key},
+          {"convert_disks_with_read_only_boot_device", convert_disks_with_read_only_boot_device},
+          {"convert_disk_with_zeroed_header", convert_disk_with_zeroed_header},
           {"convert_disks_under_load", convert_disks_under_load}};
 }
 

@@ -125,7 +125,10 @@ std::optional<ServerId> KeyCustody::select_holder(ServerId owner_id,
   }
   std::vector<const ServerEntry*> holders{owner};
   for (const proto::KeyCopy& copy : key.copies()) {
-    if (get_copy_state(copy, key.disk_id()) != proto::KEY_COPY_DETACHED &&
+    const proto::KeyInventory* inventory = find_inventory(copy.server_id());
+    const bool is_unable_to_store = inventory != nullptr && !inventory->error().empty() &&
+                                    find_sealed_key(copy, key.disk_id()) == nullptr;
+    if (get_copy_state(copy, key.disk_id()) != proto::KEY_COPY_DETACHED && !is_unable_to_store &&
         servers.at(copy.server_id()).host != owner->host) {
       holders.push_back(&servers.at(copy.server_id()));
     }
@@ -215,20 +218,26 @@ void KeyCustody::record_reported_copies(ChangeDraft& draft, ServerId holder_id) 
 bool KeyCustody::update_key(const proto::ServerRecord& owner, proto::DiskKeyRecord& key) const {
   const auto owner_id = static_cast<ServerId>(owner.server_id());
   auto& copies = *key.mutable_copies();
-  const int copy_count = copies.size();
+  // A key that is not retired has tombstones too, if a recovery has lost its retirement.
+  const auto is_erased = [&](const auto& copy) { return is_copy_erased(copy, key.disk_id()); };
+  const auto first_erased = std::remove_if(copies.begin(), copies.end(), is_erased);
+  bool is_changed = first_erased != copies.end();
+  copies.erase(first_erased, copies.end());
   if (key.is_retired()) {
-    const auto is_erased = [&](const auto& copy) { return is_copy_erased(copy, key.disk_id()); };
-    copies.erase(std::remove_if(copies.begin(), copies.end(), is_erased), copies.end());
-  } else if (has_left(owner, key.disk_id())) {
+    return is_changed;
+  }
+  if (has_left(owner, key.disk_id())) {
     // A disk that has left keeps its contents for as long as they might help a salvage.
     key.set_is_retired(are_partitions_replicated(owner_id));
-    return key.is_retired();
-  } else if (find_source(owner_id, key) != nullptr) {
+    return is_changed || key.is_retired();
+  }
+  if (find_source(owner_id, key) != nullptr) {
     while (const std::optional<ServerId> holder_id = select_holder(owner_id, key)) {
       *copies.Add() = make_copy(*holder_id);
+      is_changed = true;
     }
   }
-  return copies.size() != copy_count;
+  return is_changed;
 }
 
 void KeyCustody::add_orders(ServerId owner_id, const proto::DiskKeyRecord& key) {

@@ -46,6 +46,12 @@ void put_directive(ChangeDraft& draft, ServerId server_id, std::uint64_t disk_id
   directive.set_is_data_loss_confirmed(is_data_loss_confirmed);
 }
 
+/// A heartbeat always has the inventory of a key store that fails.
+bool can_save_keys(const ServerView& view) {
+  const proto::KeyHeartbeat& keys = view.heartbeat.disk_heartbeat().keys();
+  return keys.inventory_hash() != 0 && keys.inventory().error().empty();
+}
+
 }  // namespace
 
 void DiskPolicy::update_disks(ChangeDraft& draft) {
@@ -218,9 +224,10 @@ void DiskPolicy::start_conversion(ChangeDraft& draft, std::size_t disk_count) co
                                             &proto::DiskDirective::goal) > 0;
     running_count += is_busy ? 1 : 0;
     for (const proto::DiskReport& disk : view.get_disk_reports()) {
-      if (!is_busy && disk.condition() == proto::DISK_UP && !disk.is_encrypted() &&
-          !is_draining(record, disk.disk_id()) && !suspects_.contains(disk.disk_id()) &&
-          record.membership() == proto::MEMBERSHIP_ACTIVE && !record.is_in_maintenance()) {
+      if (!is_busy && can_save_keys(view) && disk.condition() == proto::DISK_UP &&
+          !disk.is_encrypted() && !is_draining(record, disk.disk_id()) &&
+          !suspects_.contains(disk.disk_id()) && record.membership() == proto::MEMBERSHIP_ACTIVE &&
+          !record.is_in_maintenance()) {
         candidates.emplace_back(server_id, disk.disk_id());
       }
     }
@@ -248,6 +255,7 @@ void DiskPolicy::update_record(ChangeDraft& draft, ServerId server_id) const {
     // A poor disk is better than none.
     return std::ranges::count(view.get_disk_reports(), directive.disk_id(),
                               &proto::DiskReport::disk_id) == 0 ||
+           (directive.goal() == proto::DISK_GOAL_ENCRYPT && !can_save_keys(view)) ||
            (!directive.reason().empty() &&
             !validate_drain(draft, server_id, directive.disk_id(), kNearlyFullFraction));
   };

@@ -34,6 +34,9 @@ enum class OpenMode : std::uint8_t {
   kFormat,
   /// Overwrites the device with zeros if it is still the same failed one.
   kErase,
+  /// Gives a device that is still blank an unencrypted label, so that it needs an erasure also
+  /// after a restart.
+  kLabelForErasure,
   /// Opens a failed disk too: as *reinstated* if its store is intact, and otherwise read-only.
   kSalvage,
 };
@@ -183,6 +186,10 @@ class Disk {
   void handle_unusable(DiskStatus status, const Error& reason, bool is_store_intact);
   void activate_store(const Result<void>& result);
   void format_device();
+  void label_for_erasure();
+  void handle_labeled(const Result<void>& result);
+  /// Also creates the store, which has yet to be formatted.
+  void set_new_label(std::uint64_t disk_id, bool has_key);
   void create_empty_store(const Result<void>& key_saved);
   void handle_erased(const Result<void>& result);
   void handle_salvaged(const Result<void>& result);

@@ -166,11 +166,15 @@ void Disk::check_ownership(const Result<void>& label_read) {
     abort_opening(DiskStatus::kOffline, {ErrorCode::kTimeout, "the server waits for a monitor"});
   } else if (is_encrypted() && !context_.keys.find_key(label_.disk_id) &&
              !context_.is_retired(label_.disk_id)) {
-    abort_opening(DiskStatus::kOffline,
-                  {ErrorCode::kUnavailable,
-                   fmt::format("it is encrypted, and this machine lacks its key; run `kobalt disk "
-                               "key restore --server {} --recovery-key FILE` there",
-                               context_.options.server_id)});
+    // kUnavailable on all disks ends the process before a monitor can confirm their retirement.
+    abort_opening(
+        DiskStatus::kOffline,
+        context_.keys.is_erased(label_.disk_id)
+            ? Error{ErrorCode::kTimeout, "its key has been destroyed"}
+            : Error{ErrorCode::kUnavailable,
+                    fmt::format("it is encrypted, and this machine lacks its key; run `kobalt disk "
+                                "key restore --server {} --recovery-key FILE` there",
+                                context_.options.server_id)});
   } else {
     acquire_device();
   }
@@ -254,6 +258,9 @@ void Disk::handle_unusable(DiskStatus status, const Error& reason, bool is_store
       get_formattable_bytes() > 0) {
     store_.reset();
     format_device();
+  } else if (mode == OpenMode::kLabelForErasure && get_formattable_bytes() > 0) {
+    store_.reset();
+    label_for_erasure();
   } else if (status == DiskStatus::kFailed && is_encrypted() &&
              !context_.keys.find_key(label_.disk_id)) {
     is_readable_ = false;
@@ -288,6 +295,18 @@ void Disk::format_device() {
   }
 }
 
+void Disk::label_for_erasure() {
+  spdlog::info("disk {} looks blank, but may have unencrypted data", path_);
+  set_new_label(context_.loop.generate_random() | 1U, /*has_key=*/false);
+  store_->format_disk(label_, DiskFormat::kVersion2, continue_with(&Disk::handle_labeled));
+}
+
+void Disk::handle_labeled(const Result<void>& result) {
+  is_readable_ = false;
+  result ? abort_opening(DiskStatus::kFailed, {ErrorCode::kCorrupted, "it is not erased yet"})
+         : abort_opening(DiskStatus::kOffline, result.error());
+}
+
 void Disk::handle_erased(const Result<void>& result) {
   is_erasing_ = false;
   was_erased_ = result.has_value();
@@ -299,6 +318,15 @@ void Disk::handle_erased(const Result<void>& result) {
   }
 }
 
+void Disk::set_new_label(std::uint64_t disk_id, bool has_key) {
+  record_.Clear();
+  disk_id_ = opening_disk_id_ = disk_id;
+  label_ = {context_.cluster_id, context_.options.server_id, disk_id, has_key};
+  goal_ = proto::DISK_GOAL_USE;
+  recent_outage_count_ = status_ == DiskStatus::kBlank ? 0 : recent_outage_count_;
+  create_store();
+}
+
 void Disk::create_empty_store(const Result<void>& key_saved) {
   if (!key_saved) {
     abort_opening(DiskStatus::kOffline,
@@ -306,13 +334,8 @@ void Disk::create_empty_store(const Result<void>& key_saved) {
     return;
   }
   spdlog::info("formatting disk {}", path_);
-  record_.Clear();
   const bool has_key = context_.keys.is_enabled();
-  disk_id_ = opening_disk_id_ = has_key ? unused_key_id_ : context_.loop.generate_random() | 1U;
-  label_ = {context_.cluster_id, context_.options.server_id, disk_id_, has_key};
-  goal_ = proto::DISK_GOAL_USE;
-  recent_outage_count_ = status_ == DiskStatus::kBlank ? 0 : recent_outage_count_;
-  create_store();
+  set_new_label(has_key ? unused_key_id_ : context_.loop.generate_random() | 1U, has_key);
   store_->format_disk(label_,
                       context_.options.keeps_first_disk_format && !has_key ? DiskFormat::kVersion1
                                                                            : DiskFormat::kVersion2,

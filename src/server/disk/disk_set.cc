@@ -546,7 +546,21 @@ void DiskSet::prepare_disks(Task done) {
       defects_.erase(disk->get_index());
     }
   }
-  open_disks(unneeded, OpenMode::kFormat, [this, unneeded, done = std::move(done)]() mutable {
+  // A device that has only lost its header looks blank too.
+  const auto is_lost_unencrypted_disk = [this](const proto::DiskState& state) {
+    const Disk* device = find_device(state.disk_id());
+    return !keys_.find_key(state.disk_id()) && !keys_.is_erased(state.disk_id()) &&
+           (device == nullptr || device->get_status() == DiskStatus::kBlank);
+  };
+  const bool may_blank_disk_have_data =
+      keys_.is_enabled() && std::ranges::any_of(registration_.disks(), is_lost_unencrypted_disk);
+  const auto format_disk = [may_blank_disk_have_data](Disk* disk, Task finish) {
+    const bool needs_erasure =
+        may_blank_disk_have_data && disk->get_status() == DiskStatus::kBlank && !disk->was_erased();
+    disk->open_disk(needs_erasure ? OpenMode::kLabelForErasure : OpenMode::kFormat,
+                    std::move(finish));
+  };
+  run_on_disks(unneeded, format_disk, [this, unneeded, done = std::move(done)]() mutable {
     for (Disk* disk : select_open_disks(unneeded)) {
       if (const auto defect = defects_.extract(disk->get_index())) {
         disk->get_record().set_defect("it failed before: " + defect.mapped());

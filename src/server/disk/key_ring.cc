@@ -4,6 +4,7 @@
 
 #include "base/content_hash.h"
 #include "base/map_lookup.h"
+#include "base/units.h"
 #include "base/utf8.h"
 #include "security/disk_key.h"
 
@@ -11,6 +12,8 @@ namespace kobalt {
 namespace {
 
 constexpr Duration kSynchronizationInterval = std::chrono::seconds(2);
+/// A registration waits for a format, and that for the store, so a boot device must not hang it.
+constexpr Duration kSynchronizationTimeout = std::chrono::seconds(15);
 constexpr std::uint64_t kStoreIdFileNumber = 0;
 
 /// Of two versions of a file, the one of the higher kind is kept.
@@ -85,6 +88,17 @@ proto::KeyInventory build_inventory(const KeyFiles& files, ServerId server_id) {
   return inventory;
 }
 
+tl::unexpected<Error> make_timeout_error() {
+  return make_error(ErrorCode::kTimeout, "the key directory has not responded for {}",
+                    format_duration(kSynchronizationTimeout));
+}
+
+void notify_waiters(std::vector<Callback<void>>& waiters, const Result<void>& result) {
+  for (Callback<void>& waiter : std::exchange(waiters, {})) {
+    waiter(result);
+  }
+}
+
 }  // namespace
 
 KeyRing::KeyRing(EventLoop& loop, const ServerOptions& options)
@@ -146,6 +160,11 @@ void KeyRing::put_own_key(proto::SealedKey sealed, const Secret& disk_key) {
 }
 
 void KeyRing::save_keys(Callback<void> callback) {
+  if (is_synchronization_overdue_) {
+    loop_.defer_task(lifetime_.guard(
+        [callback = std::move(callback)]() mutable { callback(make_timeout_error()); }));
+    return;
+  }
   waiters_.push_back(std::move(callback));
   start_synchronization();
 }
@@ -156,7 +175,7 @@ std::optional<proto::KeyHeartbeat> KeyRing::build_heartbeat() const {
   }
   proto::KeyHeartbeat heartbeat;
   heartbeat.set_inventory_hash(inventory_hash_);
-  if (delivered_hash_ != inventory_hash_) {
+  if (delivered_hash_ != inventory_hash_ || !inventory_.error().empty()) {
     *heartbeat.mutable_inventory() = inventory_;
   }
   return heartbeat;
@@ -177,8 +196,10 @@ void KeyRing::apply_orders(const proto::KeyOrders& orders) {
     }
   };
   for (const proto::SealedKey& sealed : orders.keys_to_store()) {
-    // A deposed leader may order what its successor has had erased.
-    if (!is_erased(sealed.disk_id()) && !find_key(sealed.disk_id())) {
+    // A deposed leader may order what its successor has had erased. An own disk's sealed key would
+    // replace a file that has the key itself, but was unreadable or is being restored.
+    if (!is_erased(sealed.disk_id()) && sealed.server_id() != options_.server_id &&
+        !find_key(sealed.disk_id())) {
       put_file(sealed.disk_id(), encode_key_file(sealed, std::nullopt));
     }
   }
@@ -195,7 +216,8 @@ void KeyRing::start_synchronization() {
   if (std::exchange(is_synchronizing_, true)) {
     return;
   }
-  timer_.cancel();
+  timer_.start(kSynchronizationTimeout, [this] { handle_timeout(); });
+  current_waiters_ = std::exchange(waiters_, {});
   if (is_enabled() && !files_.contains(kStoreIdFileNumber)) {
     proto::KeyFile file;
     file.set_store_id(loop_.generate_random() | 1U);
@@ -206,17 +228,28 @@ void KeyRing::start_synchronization() {
       [outcome, store = options_.key_store, files = files_]() mutable {
         outcome->second = synchronize_store(*store, std::move(files), outcome->first);
       },
-      lifetime_.guard([this, outcome, waiters = std::exchange(waiters_, {})]() mutable {
+      lifetime_.guard([this, outcome] {
         finish_synchronization(outcome->first, outcome->second);
-        for (Callback<void>& waiter : waiters) {
-          waiter(outcome->second);
-        }
+        notify_waiters(current_waiters_, outcome->second);
       }));
+}
+
+void KeyRing::handle_timeout() {
+  is_synchronization_overdue_ = true;
+  set_inventory(inventory_, make_timeout_error());
+  notify_waiters(current_waiters_, make_timeout_error());
+  notify_waiters(waiters_, make_timeout_error());
 }
 
 void KeyRing::finish_synchronization(const KeyFiles& stored_files, const Result<void>& result) {
   merge_files(files_, stored_files);
-  proto::KeyInventory inventory = build_inventory(stored_files, options_.server_id);
+  set_inventory(build_inventory(stored_files, options_.server_id), result);
+  is_synchronizing_ = is_synchronization_overdue_ = false;
+  timer_.start(has_changes_ ? Duration() : kSynchronizationInterval,
+               [this] { start_synchronization(); });
+}
+
+void KeyRing::set_inventory(proto::KeyInventory inventory, const Result<void>& result) {
   if (!result) {
     inventory.set_error(replace_invalid_utf8(result.error().message));
     if (inventory.error() != inventory_.error()) {
@@ -230,12 +263,10 @@ void KeyRing::finish_synchronization(const KeyFiles& stored_files, const Result<
   inventory_ = std::move(inventory);
   inventory_hash_ = compute_content_hash(to_byte_span(inventory_.SerializeAsString())) | 1U;
   check_invariants();
-  is_synchronizing_ = false;
-  timer_.start(has_changes_ ? Duration() : kSynchronizationInterval,
-               [this] { start_synchronization(); });
 }
 
 void KeyRing::check_invariants() const {
+  KOBALT_CHECK(is_synchronizing_ || !is_synchronization_overdue_);
   for (const proto::SealedKey& sealed : inventory_.keys()) {
     KOBALT_CHECK(files_.contains(sealed.disk_id()));
   }

@@ -28,7 +28,7 @@ class KeyRing {
   [[nodiscard]] bool is_erased(std::uint64_t disk_id) const;
   /// Returns the disk id of a new key. Requires is_enabled.
   std::uint64_t create_key(const std::string& serial);
-  /// Succeeds once every change up to this call is durable.
+  /// Succeeds once every change up to this call is durable. Fails if the store hangs.
   void save_keys(Callback<void> callback);
 
   /// Returns nothing while the cluster has never encrypted a disk.
@@ -39,6 +39,8 @@ class KeyRing {
   void put_own_key(proto::SealedKey sealed, const Secret& disk_key);
   void start_synchronization();
   void finish_synchronization(const KeyFiles& stored_files, const Result<void>& result);
+  void handle_timeout();
+  void set_inventory(proto::KeyInventory inventory, const Result<void>& result);
   void check_invariants() const;
 
   EventLoop& loop_;
@@ -51,8 +53,11 @@ class KeyRing {
   std::uint64_t delivered_hash_ = 0;
 
   bool is_synchronizing_ = false;
+  bool is_synchronization_overdue_ = false;
   /// `files_` has changed since the last synchronization began.
   bool has_changes_ = false;
+  /// Of the running synchronization, and of the next one.
+  std::vector<Callback<void>> current_waiters_;
   std::vector<Callback<void>> waiters_;
   Timer timer_;
   Lifetime lifetime_;
