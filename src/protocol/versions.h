@@ -38,6 +38,7 @@ enum class Feature : std::uint8_t {
   kKernelDevices,
   kBackups,
   kAtomicImport,
+  kHiddenOrigins,
   kConditionalCommands,
   kMaintenanceReservations,
   kSites,
@@ -56,6 +57,7 @@ constexpr ClusterVersion get_required_version(Feature feature) {
     case Feature::kKernelDevices:
     case Feature::kBackups:
     case Feature::kAtomicImport:
+    case Feature::kHiddenOrigins:
     case Feature::kConditionalCommands:
     case Feature::kMaintenanceReservations:
     case Feature::kSites:

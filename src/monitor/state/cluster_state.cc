@@ -91,6 +91,13 @@ std::uint32_t count_clones(const proto::VolumeRecord& volume) {
   return clone_count;
 }
 
+bool has_unused_origin(const proto::VolumeRecord& volume) {
+  return (volume.trash().is_hidden() && count_clones(volume) == 0) ||
+         std::ranges::any_of(volume.snapshots(), [](const proto::SnapshotRecord& snapshot) {
+           return snapshot.is_hidden() && snapshot.info().clone_count() == 0;
+         });
+}
+
 Result<void> ClusterState::apply_change(proto::StateChange change) {
   if (change.schema_version() > static_cast<std::uint32_t>(kCurrentVersion)) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -319,11 +326,14 @@ void ClusterState::index_volume(const proto::VolumeRecord& volume, bool is_added
   if (volume.first_unverified_layer() != 0) {
     set_membership(catalog_totals_.unverified_ids, volume.volume_id(), is_added);
   }
+  if (has_unused_origin(volume)) {
+    set_membership(catalog_totals_.unused_origin_ids, volume.volume_id(), is_added);
+  }
   if (volume.has_trash()) {
     set_membership(trash_, {volume.name(), volume.volume_id()}, is_added);
     set_membership(trash_expiries_,
                    {Duration(volume.trash_expiry_nanoseconds()), volume.volume_id()},
-                   is_added && count_clones(volume) == 0);
+                   is_added && count_clones(volume) == 0 && !volume.trash().is_hidden());
   }
   if (const auto& member_ids = volume.snapshot_group().volume_ids();
       !member_ids.empty() && member_ids[0] == volume.volume_id()) {

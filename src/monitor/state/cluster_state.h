@@ -40,6 +40,9 @@ void append_field(std::string& message, unsigned field_number, std::string_view 
 /// Returns how many clones depend on the snapshots of `volume`.
 std::uint32_t count_clones(const proto::VolumeRecord& volume);
 
+/// Returns whether `volume` is hidden, or has a hidden snapshot, and no clone depends on that.
+bool has_unused_origin(const proto::VolumeRecord& volume);
+
 /// Sums over the volumes that exist.
 struct CatalogTotals {
   /// Without the trash.
@@ -47,6 +50,8 @@ struct CatalogTotals {
   std::uint64_t attached_count = 0;
   /// See catalog/unverified_volumes.h.
   absl::btree_set<VolumeId> unverified_ids;
+  /// The volumes for which has_unused_origin is true.
+  absl::btree_set<VolumeId> unused_origin_ids;
   absl::btree_map<std::string, int> gateway_volume_counts;
   AttachmentIndex attachments;
   /// The size of their records in the log.

@@ -42,9 +42,13 @@ inline constexpr Method<proto::VolumeInfo, proto::WatchVolumeReply> kWatchVolume
 /// The snapshot is ready at once if the volume is clean, and otherwise when a holder has frozen it.
 /// Per volume.
 inline constexpr int kMaxSnapshotCount = 255;
+inline constexpr std::string_view kCloneSnapshotPrefix = "kobalt-clone";
 inline constexpr Method<proto::SnapshotRequest, proto::VolumeInfo> kCreateSnapshot{160};
 inline constexpr Method<proto::SnapshotRequest, proto::VolumeInfo> kDeleteSnapshot{161};
 inline constexpr Method<proto::SnapshotRequest, proto::VolumeInfo> kRollBackVolume{162};
+/// Given a VOLUME, it takes a snapshot whose name starts with kCloneSnapshotPrefix, clones it and
+/// hides it. While that snapshot is pending, the reply describes VOLUME and has its `snapshot_id`,
+/// and the sender repeats the request with the same token.
 inline constexpr Method<proto::SnapshotRequest, proto::VolumeInfo> kCloneSnapshot{163};
 inline constexpr Method<proto::GetVolumeRequest, proto::SnapshotList> kListSnapshots{164};
 /// Asks the present and future holders to copy the origins' blocks.
