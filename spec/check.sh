@@ -42,6 +42,7 @@ elif (($# == 0)); then
   spec/check_undecided_write.sh
   spec/check_key_destruction.sh
   spec/check_backup_collection.sh
+  spec/check_hidden_origins.sh
   spec/check_archive_proof.sh
   spec/check_commit_sets.sh
   spec/check_row_recovery.sh

@@ -47,11 +47,15 @@ Json convert_to_json(const proto::VolumeInfo& volume) {
             {"iops_limit", volume.limits().iops()},
             {"bandwidth_limit", volume.limits().bytes_per_second()},
             {"snapshot_count", volume.snapshot_count()},
+            {"hidden_snapshot_count", volume.hidden_snapshot_count()},
+            {"clone_depth", volume.origins_size()},
             {"origin", volume.origins().empty() ? Json() : Json(volume.origins(0).name())}};
   if (const proto::TrashInfo& trash = volume.trash(); volume.has_trash()) {
     json["trash_time"] = format_unix_time(trash.unix_milliseconds());
     json["expiry_time"] =
-        format_unix_time(trash.unix_milliseconds() + trash.retention_milliseconds());
+        trash.is_hidden()
+            ? Json()
+            : Json(format_unix_time(trash.unix_milliseconds() + trash.retention_milliseconds()));
   }
   return json;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <tuple>
 
 #include "protocol/messages/monitor_methods.h"
 
@@ -33,7 +34,10 @@ Result<void> check_flattened(const proto::VolumeInfo& volume) {
 
 /// A trashed volume frees its name, which its clones keep in their origins.
 Result<void> check_origin(const proto::VolumeInfo& volume, const VolumeReference& snapshot) {
-  if (volume.origins().empty() || volume.origins(0).name() != snapshot.name) {
+  const std::string origin_name = volume.origins().empty() ? "" : volume.origins(0).name();
+  if (is_snapshot_name(snapshot.name)
+          ? origin_name != snapshot.name
+          : !origin_name.starts_with(fmt::format("{}@{}~", snapshot.name, kCloneSnapshotPrefix))) {
     return make_error(ErrorCode::kAlreadyExists,
                       "volume '{}' already exists, and is not a clone of {}", volume.name(),
                       snapshot.name);
@@ -44,6 +48,26 @@ Result<void> check_origin(const proto::VolumeInfo& volume, const VolumeReference
                       volume.name(), snapshot.name, volume.origins(0).volume_id());
   }
   return {};
+}
+
+/// Repeats `request` when the snapshot that it has taken of `parent` is ready. A final failure
+/// deletes that snapshot. After a transient one, a repetition with the same token continues.
+Result<void> complete_volume_clone(Session& session, proto::SnapshotRequest request,
+                                   proto::VolumeInfo parent) {
+  VolumeAccess access(session);
+  request.set_volume_id(parent.volume_id());
+  const VolumeReference volume = VolumeReference::from_volume(parent);
+  Result<proto::VolumeInfo> reply = std::move(parent);
+  while (reply && reply->snapshot_id() != 0) {
+    reply = wait_for_snapshots(access, volume).and_then([&] {
+      return session.call_monitor(kCloneSnapshot, request);
+    });
+  }
+  if (!reply && !is_transient_error(reply.error())) {
+    std::ignore = delete_snapshot(
+        session, volume.select_snapshot(format_clone_snapshot_name(request.request_token())));
+  }
+  return reply.map(kIgnoreReply);
 }
 
 }  // namespace
@@ -82,8 +106,9 @@ Result<void> ensure_snapshot(Session& session, const std::string& snapshot_name)
   return wait_for_snapshots(access, {snapshot_name.substr(0, snapshot_name.find('@'))});
 }
 
-Result<void> delete_snapshot(Session& session, const VolumeReference& snapshot) {
-  const auto request = session.make_request<proto::SnapshotRequest>(snapshot);
+Result<void> delete_snapshot(Session& session, const VolumeReference& snapshot, bool is_deferred) {
+  auto request = session.make_request<proto::SnapshotRequest>(snapshot);
+  request.set_is_deferred(is_deferred);
   return session.call_monitor(kDeleteSnapshot, request).map(kIgnoreReply);
 }
 
@@ -110,26 +135,30 @@ Result<void> roll_back_volume(Session& session, const std::string& snapshot_name
   return session.call_monitor(kRollBackVolume, request).map(kIgnoreReply);
 }
 
-Result<void> clone_snapshot(Session& session, const std::string& snapshot_name,
+Result<void> clone_snapshot(Session& session, const std::string& source_name,
                             const std::string& clone_name) {
-  auto request = session.make_request<proto::SnapshotRequest>(snapshot_name);
+  auto request = session.make_request<proto::SnapshotRequest>(source_name);
   request.set_clone_name(clone_name);
-  return session.call_monitor(kCloneSnapshot, request).map(kIgnoreReply);
+  request.set_created_unix_seconds(std::time(nullptr));
+  return session.call_monitor(kCloneSnapshot, request).and_then([&](proto::VolumeInfo reply) {
+    return reply.snapshot_id() == 0 ? Result<void>()
+                                    : complete_volume_clone(session, request, std::move(reply));
+  });
 }
 
-Result<void> ensure_clone(Session& session, const std::string& snapshot_name,
+Result<void> ensure_clone(Session& session, const std::string& source_name,
                           const std::string& clone_name) {
-  Result<void> created = clone_snapshot(session, snapshot_name, clone_name);
+  Result<void> created = clone_snapshot(session, source_name, clone_name);
   // For kNotFound, see ensure_volume.
   if (const auto code = get_error_code(created);
       code != ErrorCode::kAlreadyExists && code != ErrorCode::kNotFound) {
     return created;
   }
   const Result<void> matched =
-      session.fetch_volume(snapshot_name.substr(0, snapshot_name.find('@')))
+      session.fetch_volume(source_name.substr(0, source_name.find('@')))
           .and_then([&](const proto::VolumeInfo& parent) {
             return session.fetch_volume(clone_name).and_then([&](const proto::VolumeInfo& clone) {
-              return check_origin(clone, {snapshot_name, parent.volume_id()});
+              return check_origin(clone, {source_name, parent.volume_id()});
             });
           });
   return get_error_code(matched) == ErrorCode::kNotFound ? created : matched;

@@ -17,7 +17,9 @@ Result<VolumeReference> create_snapshot(VolumeAccess& access, const VolumeRefere
 /// Like create_snapshot, but if the snapshot exists, only waits until it is ready.
 Result<void> ensure_snapshot(Session& session, const std::string& snapshot_name);
 
-Result<void> delete_snapshot(Session& session, const VolumeReference& snapshot);
+/// With `is_deferred`, a snapshot that has clones is hidden until the last one is gone.
+Result<void> delete_snapshot(Session& session, const VolumeReference& snapshot,
+                             bool is_deferred = false);
 
 /// Returns the snapshots from the oldest to the latest.
 Result<proto::SnapshotList> list_snapshots(Session& session, const VolumeReference& volume);
@@ -36,11 +38,12 @@ const proto::SnapshotInfo* find_snapshot(const proto::SnapshotList& snapshots,
 /// Replaces the content of a detached volume with that of its snapshot.
 Result<void> roll_back_volume(Session& session, const std::string& snapshot_name);
 
-Result<void> clone_snapshot(Session& session, const std::string& snapshot_name,
+/// `source_name` is VOLUME@SNAPSHOT, or VOLUME for that volume's present content.
+Result<void> clone_snapshot(Session& session, const std::string& source_name,
                             const std::string& clone_name);
 
 /// Like clone_snapshot, but succeeds if `clone_name` exists with this origin.
-Result<void> ensure_clone(Session& session, const std::string& snapshot_name,
+Result<void> ensure_clone(Session& session, const std::string& source_name,
                           const std::string& clone_name);
 
 /// Returns when the clone no longer depends on its origin.

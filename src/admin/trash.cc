@@ -95,6 +95,7 @@ Result<void> purge_volume(Session& session, const VolumeReference& trashed) {
 Result<void> visit_trash(Session& session, VolumeVisitor visitor) {
   proto::ListTrashRequest request;
   request.set_needs_usage(true);
+  request.set_includes_hidden(true);
   return visit_pages(session, request, visitor);
 }
 

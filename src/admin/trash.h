@@ -25,6 +25,7 @@ Result<proto::VolumeInfo> restore_volume(Session& session, const VolumeReference
 Result<void> purge_volume(Session& session, const VolumeReference& trashed);
 
 /// Calls `visitor` for every volume in the trash, with its `used_bytes`, in the order of the names.
+/// Includes the hidden volumes.
 Result<void> visit_trash(Session& session, VolumeVisitor visitor);
 
 }  // namespace kobalt

@@ -41,9 +41,10 @@ Result<proto::VolumeInfo> ensure_volume(Session& session, const std::string& nam
   return get_error_code(existing) == ErrorCode::kNotFound ? volume : existing;
 }
 
-Result<void> delete_volume(Session& session, const std::string& name) {
-  return session.call_monitor(kDeleteVolume, session.make_request<proto::DeleteVolumeRequest>(name))
-      .map(kIgnoreReply);
+Result<void> delete_volume(Session& session, const std::string& name, bool is_deferred) {
+  auto request = session.make_request<proto::DeleteVolumeRequest>(name);
+  request.set_is_deferred(is_deferred);
+  return session.call_monitor(kDeleteVolume, request).map(kIgnoreReply);
 }
 
 Result<proto::VolumeInfo> fetch_volume_with_usage(Session& session, const std::string& name) {

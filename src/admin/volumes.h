@@ -16,7 +16,8 @@ Result<proto::VolumeInfo> ensure_volume(Session& session, const std::string& nam
                                         std::uint64_t size_bytes);
 
 /// Deletes a detached volume and its data.
-Result<void> delete_volume(Session& session, const std::string& name);
+/// See DeleteVolumeRequest for `is_deferred`.
+Result<void> delete_volume(Session& session, const std::string& name, bool is_deferred = false);
 
 using VolumeVisitor = absl::FunctionRef<void(const proto::VolumeInfo&)>;
 

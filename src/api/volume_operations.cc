@@ -117,8 +117,9 @@ Result<HttpResponse> handle_get(const ApiCall& call) {
 
 Result<HttpResponse> handle_delete(const ApiCall& call) {
   const std::string name = call.get_string("name");
-  const Result<void> result =
-      pin_targets(call, {name}).and_then([&] { return delete_volume(call.session, name); });
+  const Result<void> result = pin_targets(call, {name}).and_then([&] {
+    return delete_volume(call.session, name, call.get_flag("defer"));
+  });
   return apply_if_exists(call, result).map(respond_with_name(name));
 }
 
@@ -414,8 +415,9 @@ Result<HttpResponse> handle_snapshot_group(const ApiCall& call) {
 
 Result<HttpResponse> handle_snapshot_delete(const ApiCall& call) {
   const std::string name = get_target_name(call);
-  const Result<void> result =
-      pin_targets(call, {name}).and_then([&] { return delete_snapshot(call.session, {name}); });
+  const Result<void> result = pin_targets(call, {name}).and_then([&] {
+    return delete_snapshot(call.session, {name}, call.get_flag("defer"));
+  });
   return apply_if_exists(call, result).map(respond_with_name(name));
 }
 
@@ -486,6 +488,7 @@ OperationTable list_volume_operations() {
           {"resize_volume", handle_settings},
           {"limit_volume", handle_settings},
           {"rename_volume", handle_rename},
+          {"clone_volume", handle_clone},
           {"flatten_volume", handle_flatten},
           {"attach_volume", handle_attach},
           {"detach_volume", handle_detach},

@@ -18,6 +18,7 @@ struct SnapshotOptions {
   std::string clone_name;
   bool may_exist = false;
   bool may_be_absent = false;
+  bool is_deferred = false;
 };
 
 auto make_outcome_printer(const GlobalOptions& global, const std::string& name, std::string text) {
@@ -39,7 +40,8 @@ Result<void> run_create(Session& session, const GlobalOptions& global,
 
 Result<void> run_delete(Session& session, const GlobalOptions& global,
                         const SnapshotOptions& options) {
-  return tolerate_absence(options.may_be_absent, delete_snapshot(session, {options.name}))
+  return tolerate_absence(options.may_be_absent,
+                          delete_snapshot(session, {options.name}, options.is_deferred))
       .map(make_outcome_printer(global, options.name,
                                 fmt::format("Deleted snapshot {}.", options.name)));
 }
@@ -113,11 +115,13 @@ void add_snapshot_commands(const CommandGroup& root) {
   create.add_flag("--may-exist", options->may_exist, "Succeed if it exists, and keep its content");
   add_named_command(group, {"list", "List the snapshots of a volume", "kobalt snapshot list vm-1"},
                     run_list, options, "The volume's name");
-  add_named_command(
+  CLI::App& deletion = add_named_command(
       group,
       {"delete", "Delete a snapshot and free its space", "kobalt snapshot delete vm-1@monday"},
-      run_delete, options, "VOLUME@SNAPSHOT")
-      .add_flag("--if-exists", options->may_be_absent, "Succeed if it does not exist");
+      run_delete, options, "VOLUME@SNAPSHOT");
+  deletion.add_flag("--if-exists", options->may_be_absent, "Succeed if it does not exist");
+  deletion.add_flag("--defer", options->is_deferred,
+                    "Succeed if it has clones; its space is freed with the last clone");
   add_named_command(group,
                     {"rollback", "Replace the content of a detached volume with a snapshot's",
                      "kobalt snapshot rollback vm-1@monday"},
@@ -128,9 +132,9 @@ void add_clone_commands(const CommandGroup& volume_group) {
   const auto options = std::make_shared<SnapshotOptions>();
   CLI::App& clone =
       add_named_command(volume_group,
-                        {"clone", "Create a volume that shares the blocks of a snapshot",
+                        {"clone", "Create a volume that shares the blocks of a snapshot or volume",
                          "kobalt volume clone debian@v12 vm-1"},
-                        run_clone, options, "VOLUME@SNAPSHOT");
+                        run_clone, options, "VOLUME@SNAPSHOT, or VOLUME for its present content");
   clone.add_option("NEW_NAME", options->clone_name, "The clone's name")->required();
   clone.add_flag("--may-exist", options->may_exist, "Succeed if it exists with this origin");
   add_named_command(

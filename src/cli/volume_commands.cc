@@ -18,6 +18,8 @@ struct VolumeOptions {
   bool may_be_absent = false;
   bool is_libvirt = false;
   bool is_trashed = false;
+  bool is_hidden = false;
+  bool is_deferred = false;
   std::string gateway_name;
 };
 
@@ -40,9 +42,10 @@ TableRow format_row(const proto::VolumeInfo& volume) {
   TableRow row{volume.name(), format_size(volume.size_bytes())};
   if (volume.has_trash()) {
     const Json json = convert_to_json(volume);
-    row.insert(row.end(),
-               {format_usage(volume), std::to_string(volume.volume_id()),
-                json["trash_time"].get<std::string>(), json["expiry_time"].get<std::string>()});
+    row.insert(row.end(), {format_usage(volume), std::to_string(volume.volume_id()),
+                           json["trash_time"].get<std::string>(),
+                           volume.trash().is_hidden() ? "with its last clone"
+                                                      : json["expiry_time"].get<std::string>()});
   } else {
     row.insert(row.end(), {volume.holder(), format_usage(volume)});
   }
@@ -51,10 +54,15 @@ TableRow format_row(const proto::VolumeInfo& volume) {
 
 Result<void> run_list(Session& session, const GlobalOptions& global, const VolumeOptions& options) {
   Json volumes = Json::array();
-  std::vector<TableRow> rows{options.is_trashed
-                                 ? TableRow{"NAME", "SIZE", "USED", "ID", "TRASHED", "EXPIRES"}
+  const bool lists_trash = options.is_trashed || options.is_hidden;
+  std::vector<TableRow> rows{lists_trash
+                                 ? TableRow{"NAME", "SIZE", "USED", "ID",
+                                            options.is_hidden ? "DELETED" : "TRASHED", "EXPIRES"}
                                  : TableRow{"NAME", "SIZE", "HOLDER", "USED"}};
   const auto add_volume = [&](const proto::VolumeInfo& volume) {
+    if (volume.trash().is_hidden() != options.is_hidden) {
+      return;
+    }
     if (global.is_json) {
       volumes.push_back(convert_to_json(volume));
     } else {
@@ -66,8 +74,8 @@ Result<void> run_list(Session& session, const GlobalOptions& global, const Volum
   request.set_needs_usage(true);
   return check_name_encoding(options.gateway_name)
       .and_then([&] {
-        return options.is_trashed ? visit_trash(session, add_volume)
-                                  : visit_volumes(session, add_volume, request);
+        return lists_trash ? visit_trash(session, add_volume)
+                           : visit_volumes(session, add_volume, request);
       })
       .and_then([&] {
         const bool may_be_misspelled =
@@ -81,19 +89,23 @@ Result<void> run_list(Session& session, const GlobalOptions& global, const Volum
 void print_volume(const proto::VolumeInfo& volume) {
   const char* detached_state = volume.is_clean() ? "detached" : "detached uncleanly";
   detached_state = volume.is_unverified() ? "unverified" : detached_state;
-  print_table({{"Name", volume.name()},
-               {"Id", std::to_string(volume.volume_id())},
-               {"Size", fmt::format("{} ({} bytes)", format_size(volume.size_bytes()),
-                                    volume.size_bytes())},
-               {"Used", format_usage(volume)},
-               {"State", volume.holder().empty() ? detached_state : "attached"},
-               {"Holder", volume.holder()},
-               {"Standby", volume.standby()},
-               {"Address", volume.address()},
-               {"Generation", std::to_string(volume.generation())},
-               {"Limits", describe_limits(volume.limits())},
-               {"Snapshots", std::to_string(volume.snapshot_count())},
-               {"Origin", volume.origins().empty() ? "" : volume.origins(0).name()}});
+  print_table(
+      {{"Name", volume.name()},
+       {"Id", std::to_string(volume.volume_id())},
+       {"Size",
+        fmt::format("{} ({} bytes)", format_size(volume.size_bytes()), volume.size_bytes())},
+       {"Used", format_usage(volume)},
+       {"State", volume.holder().empty() ? detached_state : "attached"},
+       {"Holder", volume.holder()},
+       {"Standby", volume.standby()},
+       {"Address", volume.address()},
+       {"Generation", std::to_string(volume.generation())},
+       {"Limits", describe_limits(volume.limits())},
+       {"Snapshots", std::to_string(volume.snapshot_count()) +
+                         (volume.hidden_snapshot_count() == 0
+                              ? ""
+                              : fmt::format(", and {} hidden", volume.hidden_snapshot_count()))},
+       {"Origin", volume.origins().empty() ? "" : volume.origins(0).name()}});
 }
 
 Result<void> run_info(Session& session, const GlobalOptions& global, const VolumeOptions& options) {
@@ -113,10 +125,11 @@ Result<void> run_delete(Session& session, const GlobalOptions& global,
                         const VolumeOptions& options) {
   // No volume has the name of a snapshot, but that snapshot may well exist.
   const bool may_be_absent = options.may_be_absent && !is_snapshot_name(options.name);
-  return tolerate_absence(may_be_absent, delete_volume(session, options.name)).map([&] {
-    print_outcome(global.is_json, {{"name", options.name}},
-                  fmt::format("Deleted volume {}.", options.name));
-  });
+  return tolerate_absence(may_be_absent, delete_volume(session, options.name, options.is_deferred))
+      .map([&] {
+        print_outcome(global.is_json, {{"name", options.name}},
+                      fmt::format("Deleted volume {}.", options.name));
+      });
 }
 
 }  // namespace
@@ -142,11 +155,16 @@ void add_volume_commands(const CommandGroup& root) {
   list.add_flag("--trashed", options->is_trashed, "List the trash instead")
       ->excludes(
           list.add_option("--gateway", options->gateway_name, "Only the volumes attached there"));
+  list.add_flag("--hidden", options->is_hidden, "List the deleted volumes that clones still read")
+      ->excludes("--trashed", "--gateway");
   add_command({"info", "Show one volume", "kobalt volume info vm-1"}, run_info)
       .add_flag("--libvirt", options->is_libvirt, "Print the attached volume's <disk> element");
-  add_command({"delete", "Delete a detached volume and its data", "kobalt volume delete vm-1"},
-              run_delete)
-      .add_flag("--if-exists", options->may_be_absent, "Succeed if it does not exist");
+  CLI::App& deletion = add_command(
+      {"delete", "Delete a detached volume and its data", "kobalt volume delete vm-1"}, run_delete);
+  deletion.add_flag("--if-exists", options->may_be_absent, "Succeed if it does not exist");
+  deletion.add_flag(
+      "--defer", options->is_deferred,
+      "Also delete its snapshots that have clones; their space is freed with the last clone");
 
   add_attachment_commands(group);
   add_rename_command(group);

@@ -8,6 +8,7 @@
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/backup/backup_status.h"
+#include "monitor/catalog/volume_deletion.h"
 #include "monitor/catalog/trash.h"
 #include "monitor/keys/key_status.h"
 #include "monitor/servers/abandoned_copies.h"
@@ -98,6 +99,7 @@ void Leader::run_policies(ChangeDraft& draft) {
     record_superseding_servers(draft, tracker_);
   }
   purge_expired_volumes(draft, leases_, get_trash_time());
+  release_hidden_origins(draft, leases_);
   snapshot_groups_.advance_groups(draft, leases_, loop_.get_time());
   for (const auto& [server_id, entry] : state_.get_map().servers) {
     save_deletions(draft, tracker_, server_id);

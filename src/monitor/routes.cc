@@ -13,6 +13,7 @@
 #include "monitor/catalog/sharing.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/unverified_volumes.h"
+#include "monitor/catalog/volume_clones.h"
 #include "monitor/catalog/volume_deletion.h"
 #include "monitor/commit/founding.h"
 #include "monitor/servers/abandoned_copies.h"
@@ -435,7 +436,7 @@ void add_snapshot_routes(RequestRouter& router) {
   route_record_update(router, kCreateSnapshot, create_snapshot);
   route_record_update(router, kDeleteSnapshot, delete_snapshot);
   route_record_update(router, kRollBackVolume, roll_back_volume);
-  route_record_update(router, kCloneSnapshot, clone_snapshot);
+  route_record_update(router, kCloneSnapshot, create_clone);
   route_record_update(router, kBeginImport, begin_import);
   route_record_update(router, kCommitImport, commit_import);
   route_record_update(router, kCacheContentId, cache_content_id);

@@ -48,6 +48,8 @@ def exercise_volumes(cluster, api):
     post("/disk/snapshots/first/clone", new_name="clone")
     post("/clone/flatten")
     api.run_request("DELETE", "/v1/volumes/disk/snapshots/first")
+    post("/clone/clone", new_name="copy")
+    api.run_request("DELETE", "/v1/volumes/copy?defer=true")
     assert cluster.export_contents("clone")[:MIB] == data
 
     api.run_request("POST", "/v1/snapshot-groups", names=["disk@both", "clone@both"])

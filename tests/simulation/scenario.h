@@ -33,6 +33,7 @@ std::vector<Scenario> list_lost_commit_scenarios();
 std::vector<Scenario> list_membership_scenarios();
 std::vector<Scenario> list_migration_scenarios();
 std::vector<Scenario> list_move_commit_scenarios();
+std::vector<Scenario> list_origin_scenarios();
 std::vector<Scenario> list_overload_scenarios();
 std::vector<Scenario> list_outage_scenarios();
 std::vector<Scenario> list_resumption_scenarios();

@@ -21,7 +21,8 @@ using namespace std::chrono_literals;
 constexpr Duration kRepairTimeout = 120s;
 
 void wait_until_replicas_identical(Simulation& simulation) {
-  absl::flat_hash_set<VolumeId> volume_ids;
+  absl::flat_hash_set<VolumeId> volume_ids(simulation.hidden_volume_ids.begin(),
+                                           simulation.hidden_volume_ids.end());
   for (const Workload::VolumeSlot& slot : simulation.workload.get_volumes()) {
     volume_ids.insert(slot.volume_id);
   }

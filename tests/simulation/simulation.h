@@ -34,6 +34,8 @@ struct Simulation {
   std::set<ServerId> wiped_server_ids;
   /// The machines that random faults have given a copy of a server's disks.
   std::map<ServerId, std::unique_ptr<ServerNode>> server_copies;
+  /// The deleted volumes whose data must remain for their clones.
+  std::set<VolumeId> hidden_volume_ids;
   /// See DuplicateGateways.
   HypervisorFleet* fleet = nullptr;
   /// Whether a random fault may rename a volume of the workload at present.

@@ -44,7 +44,7 @@ Result<void> resolve_volumes(ChangeDraft& draft, proto::BackupJob& job) {
     }
     if (!member.snapshot_name().empty() &&
         std::ranges::none_of(volume->snapshots(), [&](const proto::SnapshotRecord& snapshot) {
-          return snapshot.info().name() == member.snapshot_name();
+          return !snapshot.is_hidden() && snapshot.info().name() == member.snapshot_name();
         })) {
       return make_error(ErrorCode::kNotFound, "volume '{}' has no snapshot {}", volume->name(),
                         quote_text(member.snapshot_name()));

@@ -127,9 +127,8 @@ Result<proto::VolumeInfo> add_volume(ChangeDraft& draft,
   if (!validity) {
     return forward_error(validity);
   }
-  if (draft.find_volume(request.name()) != nullptr) {
-    return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists; choose another name",
-                      request.name());
+  if (const Result<void> available = check_name_available(draft, request.name()); !available) {
+    return forward_error(available);
   }
   const ClusterState& state = draft.get_state();
   // If the state still has the name, this draft releases it.

@@ -5,19 +5,22 @@
 #include "base/mutation.h"
 #include "monitor/catalog/catalog.h"
 #include "monitor/catalog/export_sessions.h"
+#include "monitor/catalog/origins.h"
 #include "protocol/messages/layer_codec.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
 namespace {
 
-/// Returns the snapshot's index. A nonzero `snapshot_id` selects it, whatever its name.
+/// Returns the snapshot's index. A nonzero `snapshot_id` selects it, whatever its name. A hidden
+/// snapshot is not found.
 Result<int> find_snapshot(const proto::VolumeRecord& volume, const std::string& name,
                           SnapshotId snapshot_id) {
   for (int index = 0; index < volume.snapshots_size(); ++index) {
     const proto::SnapshotRecord& snapshot = volume.snapshots(index);
-    if (snapshot_id == 0 ? snapshot.info().name() == name
-                         : get_snapshot_id(snapshot.layers()) == snapshot_id) {
+    if (!snapshot.is_hidden() &&
+        (snapshot_id == 0 ? snapshot.info().name() == name
+                          : get_snapshot_id(snapshot.layers()) == snapshot_id)) {
       return index;
     }
   }
@@ -139,6 +142,26 @@ void add_clone_count(proto::SnapshotRecord& snapshot, int increment) {
   snapshot.mutable_info()->set_clone_count(snapshot.info().clone_count() + increment);
 }
 
+Result<void> remove_or_hide_snapshot(ChangeDraft& draft, proto::VolumeRecord& volume, int index,
+                                     const proto::SnapshotRequest& request) {
+  proto::SnapshotRecord& snapshot = *volume.mutable_snapshots(index);
+  if (snapshot.info().clone_count() == 0) {
+    remove_snapshot(draft, volume, index);
+    return {};
+  }
+  if (!request.is_deferred()) {
+    return make_error(ErrorCode::kInUse,
+                      "snapshot '{}' is the origin of {} clone(s); flatten or delete them, and "
+                      "delete the snapshots that they took before flattening, or add --defer",
+                      request.name(), snapshot.info().clone_count());
+  }
+  return check_enabled(draft, Feature::kHiddenOrigins, "the deletion of a snapshot with clones")
+      .map([&] {
+        hide_snapshot(snapshot, snapshot.info().name());
+        rename_origins(draft, volume);
+      });
+}
+
 }  // namespace
 
 SnapshotId get_snapshot_id(const proto::LayerSet& layers) { return get_top_layer(layers) + 1; }
@@ -173,19 +196,9 @@ Result<proto::VolumeInfo> delete_snapshot(ChangeDraft& draft,
                                           const proto::SnapshotRequest& request) {
   return update_snapshots(
       draft, request, "snapshot.delete", [&](proto::VolumeRecord& volume, const std::string& name) {
-        return find_snapshot(volume, name, request.snapshot_id())
-            .and_then([&](int index) -> Result<void> {
-              if (const std::uint32_t count = volume.snapshots(index).info().clone_count();
-                  count > 0) {
-                return make_error(
-                    ErrorCode::kInUse,
-                    "snapshot '{}' is the origin of {} clone(s); flatten or delete them, and "
-                    "delete the snapshots that they took before flattening",
-                    request.name(), count);
-              }
-              remove_snapshot(draft, volume, index);
-              return {};
-            });
+        return find_snapshot(volume, name, request.snapshot_id()).and_then([&](int index) {
+          return remove_or_hide_snapshot(draft, volume, index, request);
+        });
       });
 }
 
@@ -214,11 +227,14 @@ Result<proto::VolumeInfo> clone_snapshot(ChangeDraft& draft,
     return std::move(*outcome);
   }
   proto::VolumeRecord parent;
-  const Result<proto::SnapshotRecord*> snapshot = load_ready_snapshot(draft, request, parent);
-  if (!snapshot) {
-    return forward_error(snapshot);
-  }
-  proto::SnapshotRecord& source = **snapshot;
+  return load_ready_snapshot(draft, request, parent).and_then([&](proto::SnapshotRecord* source) {
+    return add_clone(draft, parent, *source, request);
+  });
+}
+
+Result<proto::VolumeInfo> add_clone(ChangeDraft& draft, proto::VolumeRecord& parent,
+                                    proto::SnapshotRecord& source,
+                                    const proto::SnapshotRequest& request) {
   if (source.uses_origins() && parent.origins_size() == kMaxOriginCount) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "'{}' has reached the limit of {} nested clones; flatten '{}' and take "
@@ -244,7 +260,7 @@ Result<proto::VolumeInfo> clone_snapshot(ChangeDraft& draft,
           clone.set_uses_origins(true);
           proto::Origin& origin = *clone.add_origins();
           origin.set_volume_id(parent.volume_id());
-          origin.set_name(request.name());
+          origin.set_name(parent.name() + "@" + source.info().name());
           *origin.mutable_layers() = source.layers();
           if (source.uses_origins()) {
             clone.mutable_origins()->MergeFrom(parent.origins());
@@ -261,6 +277,9 @@ Result<proto::SnapshotList> list_snapshots(const ChangeDraft& draft,
         proto::SnapshotList list;
         list.set_volume_id(volume.volume_id());
         for (const proto::SnapshotRecord& snapshot : volume.snapshots()) {
+          if (snapshot.is_hidden()) {
+            continue;
+          }
           proto::SnapshotInfo& info = *list.add_snapshots() = snapshot.info();
           info.set_snapshot_id(get_snapshot_id(snapshot.layers()));
           if (snapshot.content_id_sequence() < draft.get_state().get_alteration_sequence()) {
@@ -372,8 +391,11 @@ Result<void> add_snapshot(proto::VolumeRecord& volume, const std::string& name,
   }
   if (volume.snapshots_size() == kMaxSnapshotCount) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "volume '{}' has reached the limit of {} snapshots; delete one",
-                      volume.name(), kMaxSnapshotCount);
+                      "volume '{}' has reached the limit of {} snapshots; delete one{}",
+                      volume.name(), kMaxSnapshotCount,
+                      std::ranges::any_of(volume.snapshots(), &proto::SnapshotRecord::is_hidden)
+                          ? ", or flatten or delete the clones of a hidden one"
+                          : "");
   }
   proto::SnapshotRecord& snapshot = *volume.add_snapshots();
   *snapshot.mutable_layers() = volume.layers();
@@ -409,7 +431,9 @@ Result<void> start_layer(proto::VolumeRecord& volume, const proto::LayerSet& bas
 void update_layer_map(proto::VolumeRecord& volume, std::uint64_t revision) {
   std::vector<LayerSet> views{decode_layer_set(volume.layers())};
   for (const proto::SnapshotRecord& snapshot : volume.snapshots()) {
-    views.push_back(decode_layer_set(snapshot.layers()));
+    if (!snapshot.is_hidden() || !is_mutated("fold_hidden_snapshot")) {
+      views.push_back(decode_layer_set(snapshot.layers()));
+    }
   }
   if (volume.has_import_base()) {
     views.push_back(decode_layer_set(volume.import_base()));
@@ -437,6 +461,7 @@ bool mark_snapshots_ready(proto::VolumeRecord& volume, LayerId settled_layer) {
   return has_changed;
 }
 
+
 void release_unused_origins(ChangeDraft& draft, proto::VolumeRecord& volume) {
   if (volume.origins().empty() || volume.uses_origins() ||
       std::ranges::any_of(volume.snapshots(), &proto::SnapshotRecord::uses_origins)) {
@@ -444,8 +469,9 @@ void release_unused_origins(ChangeDraft& draft, proto::VolumeRecord& volume) {
   }
   const proto::Origin& origin = volume.origins(0);
   proto::VolumeRecord parent = *draft.find_volume(origin.volume_id());
-  const int index = *find_snapshot(parent, origin.name(), get_snapshot_id(origin.layers()));
-  add_clone_count(*parent.mutable_snapshots(index), -1);
+  proto::SnapshotRecord* source = find_origin_snapshot(parent, origin);
+  KOBALT_CHECK(source != nullptr);
+  add_clone_count(*source, -1);
   // A deletion of the snapshot that was refused until now must not succeed through a late copy.
   record_command(draft, parent, 0);
   draft.put_volume(parent);

@@ -66,6 +66,13 @@ void update_layer_map(proto::VolumeRecord& volume, std::uint64_t revision);
 /// whether there was a pending one.
 bool mark_snapshots_ready(proto::VolumeRecord& volume, LayerId settled_layer);
 
+/// Creates the request's clone of `source`, which is a ready snapshot of `parent`, and puts
+/// `parent`.
+Result<proto::VolumeInfo> add_clone(ChangeDraft& draft, proto::VolumeRecord& parent,
+                                    proto::SnapshotRecord& source,
+                                    const proto::SnapshotRequest& request);
+
+
 /// Lets the origin be deleted, if neither `volume` nor one of its snapshots uses it any more.
 void release_unused_origins(ChangeDraft& draft, proto::VolumeRecord& volume);
 

@@ -18,7 +18,7 @@ constexpr int kMaxPurgesPerBatch = 256;
 Result<proto::VolumeRecord> load_trashed_volume(const ChangeDraft& draft,
                                                 const proto::TrashRequest& request) {
   const proto::VolumeRecord* volume = draft.find_volume(request.volume_id());
-  if (volume == nullptr || !volume->has_trash()) {
+  if (volume == nullptr || !volume->has_trash() || volume->trash().is_hidden()) {
     return make_error(ErrorCode::kNotFound,
                       "volume {} with volume_id={} is not in the trash; see `kobalt log`",
                       quote_text(request.name()), request.volume_id());
@@ -31,7 +31,8 @@ Result<proto::VolumeRecord> load_trashed_volume(const ChangeDraft& draft,
 /// Returns the reply to a repeated request. A later command may have purged the volume.
 proto::VolumeInfo describe_repetition(const ChangeDraft& draft,
                                       const proto::TrashRequest& request) {
-  if (const proto::VolumeRecord* volume = draft.find_volume(request.volume_id())) {
+  if (const proto::VolumeRecord* volume = draft.find_volume(request.volume_id());
+      volume != nullptr && !volume->trash().is_hidden()) {
     return describe_volume(*volume);
   }
   proto::VolumeInfo info;
@@ -105,15 +106,18 @@ Result<proto::Empty> purge_volume(ChangeDraft& draft, LeaseTable& leases,
   if (!volume) {
     return forward_error(volume);
   }
-  if (const std::uint32_t clone_count = count_clones(*volume); clone_count > 0) {
+  if (std::ranges::any_of(volume->snapshots(), [](const proto::SnapshotRecord& snapshot) {
+        return !snapshot.is_hidden() && snapshot.info().clone_count() > 0;
+      })) {
     return make_error(ErrorCode::kInUse,
                       "volume '{}' is the origin of {} clone(s), which may be in the trash too; "
                       "flatten or delete them first",
-                      volume->name(), clone_count);
+                      volume->name(), count_clones(*volume));
   }
-  draft.add_command(request.request_token());
-  erase_volume(draft, leases, std::move(*volume), "volume.purge");
-  return {};
+  return erase_or_hide_volume(draft, leases, std::move(*volume), "volume.purge").map([&] {
+    draft.add_command(request.request_token());
+    return proto::Empty();
+  });
 }
 
 proto::ListVolumesReply list_trash(const ClusterState& state,
@@ -125,12 +129,15 @@ proto::ListVolumesReply list_trash(const ClusterState& state,
   for (auto key = trash.upper_bound(std::max(
            Key{request.name(), 0}, Key{request.start_after(), request.start_after_volume_id()}));
        key != trash.end() && (request.name().empty() || key->first == request.name()); ++key) {
+    const proto::VolumeRecord& record = state.get_volumes().at(key->second);
+    if (record.trash().is_hidden() && !request.includes_hidden()) {
+      continue;
+    }
     if (reply.volumes_size() == kMaxListedVolumes || size_bytes >= kMaxListedBytes) {
       reply.set_has_more(true);
       break;
     }
-    proto::VolumeInfo& volume = *reply.add_volumes() =
-        describe_volume(state.get_volumes().at(key->second));
+    proto::VolumeInfo& volume = *reply.add_volumes() = describe_volume(record);
     size_bytes += volume.ByteSizeLong();
   }
   return reply;

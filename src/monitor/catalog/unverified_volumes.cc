@@ -5,6 +5,7 @@
 
 #include "base/mutation.h"
 #include "monitor/catalog/attachments.h"
+#include "monitor/catalog/origins.h"
 #include "monitor/catalog/sharing.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_deletion.h"
@@ -73,11 +74,20 @@ void accept_volume(ChangeDraft& draft, proto::VolumeRecord volume) {
   draft.put_volume(std::move(volume));
 }
 
-/// A later archive could otherwise delete a snapshot that an accepted clone reads.
-Result<void> check_origin_verified(const ChangeDraft& draft, const proto::VolumeRecord& volume) {
-  return volume.origins().empty()
-             ? Result<void>()
-             : check_verified(*draft.find_volume(volume.origins(0).volume_id()));
+/// Returns the ids of `volume` and of its nearest hidden origins, which no name selects. The next
+/// origin must be verified, or a later archive could delete a snapshot that an accepted clone
+/// reads.
+Result<std::vector<VolumeId>> select_with_hidden_origins(const ChangeDraft& draft,
+                                                         const proto::VolumeRecord& volume) {
+  std::vector<VolumeId> volume_ids{volume.volume_id()};
+  for (const proto::VolumeRecord* clone = &volume; !clone->origins().empty();) {
+    clone = draft.find_volume(clone->origins(0).volume_id());
+    if (!clone->trash().is_hidden()) {
+      return check_verified(*clone).map([&] { return volume_ids; });
+    }
+    volume_ids.push_back(clone->volume_id());
+  }
+  return volume_ids;
 }
 
 Result<std::vector<VolumeId>> select_volumes(const ChangeDraft& draft, const std::string& name) {
@@ -86,9 +96,7 @@ Result<std::vector<VolumeId>> select_volumes(const ChangeDraft& draft, const std
     return std::vector<VolumeId>(volume_ids.begin(), volume_ids.end());
   }
   return load_volume(draft, name).and_then([&](const proto::VolumeRecord& volume) {
-    return check_origin_verified(draft, volume).map([&] {
-      return std::vector<VolumeId>{volume.volume_id()};
-    });
+    return select_with_hidden_origins(draft, volume);
   });
 }
 
@@ -105,14 +113,13 @@ bool count_clone(ChangeDraft& draft, const proto::VolumeRecord& volume, int incr
   }
   const proto::VolumeRecord* found = draft.find_volume(volume.origins(0).volume_id());
   proto::VolumeRecord parent = found == nullptr ? proto::VolumeRecord() : *found;
-  for (proto::SnapshotRecord& snapshot : *parent.mutable_snapshots()) {
-    if (get_snapshot_id(snapshot.layers()) == get_snapshot_id(volume.origins(0).layers())) {
-      snapshot.mutable_info()->set_clone_count(snapshot.info().clone_count() + increment);
-      draft.put_volume(std::move(parent));
-      return true;
-    }
+  proto::SnapshotRecord* snapshot = find_origin_snapshot(parent, volume.origins(0));
+  if (snapshot == nullptr) {
+    return false;
   }
-  return false;
+  snapshot->mutable_info()->set_clone_count(snapshot->info().clone_count() + increment);
+  draft.put_volume(std::move(parent));
+  return true;
 }
 
 /// Returns the names of the volumes that adopt_volumes leaves as they are.

@@ -14,8 +14,16 @@ void put_tombstone(ChangeDraft& draft, VolumeId volume_id);
 void erase_volume(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume,
                   std::string action);
 
-/// Erases a volume without snapshots. A failure leaves the draft unchanged.
+/// Hides a volume that has clones (hidden_origins.h), and erases any other.
+Result<void> erase_or_hide_volume(ChangeDraft& draft, LeaseTable& leases,
+                                  proto::VolumeRecord volume, std::string action);
+
+/// Deletes a volume without snapshots, or with `is_deferred` one whose snapshots all have clones. A
+/// failure leaves the draft unchanged.
 Result<proto::Empty> delete_volume(ChangeDraft& draft, LeaseTable& leases,
                                    const proto::DeleteVolumeRequest& request);
+
+/// Erases the hidden snapshots and volumes that have no clone, in a bounded number of volumes.
+void release_hidden_origins(ChangeDraft& draft, LeaseTable& leases);
 
 }  // namespace kobalt

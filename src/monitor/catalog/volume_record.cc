@@ -44,6 +44,14 @@ Result<void> validate_name(const std::string& name) {
   return {};
 }
 
+Result<void> check_name_available(const ChangeDraft& draft, const std::string& name) {
+  if (draft.find_volume(name) != nullptr) {
+    return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists; choose another name",
+                      name);
+  }
+  return validate_name(name);
+}
+
 Result<void> validate_holder(const std::string& holder) {
   if (holder.empty() || holder.size() > kMaxHolderBytes ||
       std::ranges::any_of(holder, absl::ascii_iscntrl)) {
@@ -58,13 +66,14 @@ Result<proto::VolumeRecord> load_volume(const ChangeDraft& draft, const std::str
                                         VolumeId volume_id) {
   if (const proto::VolumeRecord* volume = volume_id == 0 || is_mutated("identity_select_by_name")
                                               ? draft.find_volume(name)
-                                              : draft.find_volume(volume_id)) {
+                                              : draft.find_volume(volume_id);
+      volume != nullptr && !volume->trash().is_hidden()) {
     return volume->has_trash() ? Result<proto::VolumeRecord>(make_trashed_error(volume->name()))
                                : *volume;
   }
   const auto& trash = draft.get_state().get_trash();
   if (const auto trashed = trash.lower_bound({name, 0});
-      volume_id == 0 && trashed != trash.end() && trashed->first == name) {
+      volume_id == 0 && trashed != trash.end() && trashed->first == name && validate_name(name)) {
     return make_trashed_error(name);
   }
   if (volume_id != 0) {
@@ -169,7 +178,9 @@ proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume) {
                                 std::ranges::any_of(volume.snapshots(), [](const auto& snapshot) {
                                   return !snapshot.info().is_ready();
                                 }));
-  info.set_snapshot_count(volume.snapshots_size());
+  info.set_hidden_snapshot_count(
+      std::ranges::count_if(volume.snapshots(), &proto::SnapshotRecord::is_hidden));
+  info.set_snapshot_count(volume.snapshots_size() - info.hidden_snapshot_count());
   if (volume.has_limits()) {
     *info.mutable_limits() = volume.limits();
   }

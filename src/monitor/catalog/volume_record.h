@@ -20,6 +20,9 @@ std::string quote_text(const std::string& text);
 /// Names appear in file paths, URIs and command lines, where the allowed ones need no escaping.
 Result<void> validate_name(const std::string& name);
 
+/// Fails if `name` is invalid, or a volume has it.
+Result<void> check_name_available(const ChangeDraft& draft, const std::string& name);
+
 Result<void> validate_holder(const std::string& holder);
 
 /// Returns whether a request has the nonzero token that an earlier one stored.

@@ -25,7 +25,7 @@ using RecordFilter = absl::FunctionRef<bool(const proto::AttachmentRecord&)>;
 /// Returns the end of `snapshots` if none has `snapshot_id`.
 auto find_snapshot(auto& snapshots, std::uint32_t snapshot_id) {
   return std::find_if(snapshots.begin(), snapshots.end(), [&](const auto& snapshot) {
-    return get_top_layer(snapshot.layers()) + 1 == snapshot_id;
+    return !snapshot.is_hidden() && get_top_layer(snapshot.layers()) + 1 == snapshot_id;
   });
 }
 

@@ -26,7 +26,7 @@ bool update_readable_layers(const proto::VolumeRecord& volume, proto::AccessGran
   bool uses_origins = volume.uses_origins();
   if (grant.snapshot_id() != 0) {
     const auto snapshot = std::ranges::find_if(volume.snapshots(), [&](const auto& record) {
-      return get_top_layer(record.layers()) + 1 == grant.snapshot_id();
+      return !record.is_hidden() && get_top_layer(record.layers()) + 1 == grant.snapshot_id();
     });
     if (snapshot == volume.snapshots().end()) {
       return false;

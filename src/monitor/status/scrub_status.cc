@@ -26,8 +26,9 @@ std::vector<proto::BlockFinding> collect_findings(const ClusterState& state,
                     finding.offset_bytes(), finding.size_bytes(), finding.kind());
       proto::BlockFinding& joined = findings_by_key.try_emplace(key, finding).first->second;
       // Another volume may have the name of one in the trash.
-      joined.set_volume_name(volume->second.name() +
-                             (volume->second.has_trash() ? " (trashed)" : ""));
+      joined.set_volume_name(
+          volume->second.name() +
+          (volume->second.has_trash() && !volume->second.trash().is_hidden() ? " (trashed)" : ""));
       joined.add_server_ids(server_id);
     }
   }

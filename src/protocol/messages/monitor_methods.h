@@ -43,10 +43,13 @@ inline constexpr Method<proto::VolumeInfo, proto::WatchVolumeReply> kWatchVolume
 /// Per volume.
 inline constexpr int kMaxSnapshotCount = 255;
 inline constexpr std::string_view kCloneSnapshotPrefix = "kobalt-clone";
+inline std::string format_clone_snapshot_name(std::uint64_t request_token) {
+  return fmt::format("{}-{:016x}", kCloneSnapshotPrefix, request_token);
+}
 inline constexpr Method<proto::SnapshotRequest, proto::VolumeInfo> kCreateSnapshot{160};
 inline constexpr Method<proto::SnapshotRequest, proto::VolumeInfo> kDeleteSnapshot{161};
 inline constexpr Method<proto::SnapshotRequest, proto::VolumeInfo> kRollBackVolume{162};
-/// Given a VOLUME, it takes a snapshot whose name starts with kCloneSnapshotPrefix, clones it and
+/// Given a VOLUME, it takes the snapshot format_clone_snapshot_name(token), clones it and
 /// hides it. While that snapshot is pending, the reply describes VOLUME and has its `snapshot_id`,
 /// and the sender repeats the request with the same token.
 inline constexpr Method<proto::SnapshotRequest, proto::VolumeInfo> kCloneSnapshot{163};
