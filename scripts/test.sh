@@ -7,6 +7,7 @@ source "$(dirname "$0")/common.sh"
 install_packages build test
 fetch_guest_kernel
 install_minio
+scripts/fetch_cinder.sh
 build_preset release
 scripts/build_previous_release.sh
 ctest --test-dir build/release --output-on-failure --parallel "$(get_job_count)"

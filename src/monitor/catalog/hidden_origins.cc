@@ -9,13 +9,6 @@
 
 namespace kobalt {
 
-
-
-
-
-
-
-
 Result<void> hide_volume(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume,
                          std::string action) {
   KOBALT_CHECK(volume.holder().empty());
@@ -61,8 +54,6 @@ Result<void> hide_volume(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRe
   draft.put_volume(std::move(volume));
   return {};
 }
-
-
 
 void check_origin_invariants(const ClusterState& state) {
   absl::btree_map<std::pair<VolumeId, SnapshotId>, std::uint32_t> clone_counts;

@@ -10,13 +10,10 @@ namespace kobalt {
 // name has, which frees the former name. A hidden volume is in the trash, without an expiry.
 // spec/hidden_origins.pml is the model.
 
-
 /// Hides a detached volume and its snapshots that have clones, and frees the rest of its data. A
 /// failure leaves the draft unchanged.
 Result<void> hide_volume(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume,
                          std::string action);
-
-
 
 /// Aborts unless the clone counts match the origins, and hidden records have only what clones read.
 void check_origin_invariants(const ClusterState& state);

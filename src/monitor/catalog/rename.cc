@@ -1,11 +1,9 @@
 #include "monitor/catalog/rename.h"
 
-
 #include "monitor/catalog/origins.h"
 #include "monitor/catalog/volume_record.h"
 
 namespace kobalt {
-
 
 void change_name(ChangeDraft& draft, proto::VolumeRecord& volume, const std::string& name) {
   volume.set_name(name);

@@ -5,7 +5,6 @@
 
 namespace kobalt {
 
-
 /// Also updates the name by which the clones show their origin. The caller puts `volume`.
 void change_name(ChangeDraft& draft, proto::VolumeRecord& volume, const std::string& name);
 

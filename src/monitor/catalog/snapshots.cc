@@ -461,7 +461,6 @@ bool mark_snapshots_ready(proto::VolumeRecord& volume, LayerId settled_layer) {
   return has_changed;
 }
 
-
 void release_unused_origins(ChangeDraft& draft, proto::VolumeRecord& volume) {
   if (volume.origins().empty() || volume.uses_origins() ||
       std::ranges::any_of(volume.snapshots(), &proto::SnapshotRecord::uses_origins)) {

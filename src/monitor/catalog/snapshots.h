@@ -72,7 +72,6 @@ Result<proto::VolumeInfo> add_clone(ChangeDraft& draft, proto::VolumeRecord& par
                                     proto::SnapshotRecord& source,
                                     const proto::SnapshotRequest& request);
 
-
 /// Lets the origin be deleted, if neither `volume` nor one of its snapshots uses it any more.
 void release_unused_origins(ChangeDraft& draft, proto::VolumeRecord& volume);
 

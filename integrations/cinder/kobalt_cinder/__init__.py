@@ -1,0 +1,1 @@
+"""The OpenStack Cinder driver of Kobalt. See docs/openstack.md."""
