@@ -1,5 +1,6 @@
 #include "admin/join.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -108,16 +109,22 @@ class Joiner {
                         fmt::join(addresses, ", "));
     }
     const std::string& etcd_url = invitation_.config.etcd_endpoints[index];
+    std::vector<std::string> arguments{"--address=" + *address};
     return check_address(*address)
         .and_then([&] { return check_address(etcd_url.substr(etcd_url.rfind('/') + 1)); })
         .and_then([this] { return install_invitation(invitation_, config_path_); })
         .and_then([&](ClusterConfig config) {
+          // A configuration from a client's invitation lacks it.
+          if (const std::string& key = invitation_.config.recovery_public_key;
+              config.recovery_public_key.empty() && !key.empty()) {
+            arguments.push_back("--disk-recovery-public-key=" + absl::BytesToHexString(key));
+          }
           config.etcd_endpoints = invitation_.config.etcd_endpoints;
           return set_up_etcd(config, index);
         })
         .map([&](Service etcd) {
-          return Services{std::move(etcd), make_service("kobalt-monitor", "kobalt-monitor",
-                                                        {"--address=" + *address})};
+          return Services{std::move(etcd),
+                          make_service("kobalt-monitor", "kobalt-monitor", arguments)};
         });
   }
 

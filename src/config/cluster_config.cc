@@ -17,6 +17,7 @@
 #include "base/host_port.h"
 #include "base/label.h"
 #include "base/units.h"
+#include "config/public_key.h"
 #include "config/text_file.h"
 
 namespace kobalt {
@@ -73,15 +74,6 @@ Result<std::string> parse_absolute_path(const toml::node& node) {
     return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not an absolute path", *path);
   }
   return path;
-}
-
-Result<std::string> parse_public_key(const std::string& digits) {
-  constexpr std::size_t kDigitCount = 64;
-  if (digits.size() != kDigitCount ||
-      digits.find_first_not_of("0123456789abcdef") != std::string::npos) {
-    return make_error(ErrorCode::kInvalidArgument, "expected {} hexadecimal digits", kDigitCount);
-  }
-  return absl::HexStringToBytes(digits);
 }
 
 bool is_host_and_port(std::string_view address) {

@@ -44,7 +44,11 @@ Result<Invitation> create_invitation(const ClusterConfig& config, PeerRole role,
     return make_error(ErrorCode::kInvalidArgument,
                       "the role gateway needs --name, and the other roles take none");
   }
-  const ClusterConfig invited_config = replace_local_settings(config, gateway_name);
+  ClusterConfig invited_config = replace_local_settings(config, gateway_name);
+  // A hypervisor may run release 0.2.0, which refuses this setting.
+  if (get_base_role(role) == PeerRole::kClient) {
+    invited_config.recovery_public_key.clear();
+  }
   if (const auto valid = parse_cluster_config(format_cluster_config(invited_config), "--name");
       !valid) {
     return forward_error(valid);

@@ -8,6 +8,7 @@
 
 #include "api/api_server.h"
 #include "config/cluster_config.h"
+#include "config/public_key.h"
 #include "config/text_file.h"
 #include "dashboard/dashboard.h"
 #include "io/daemon.h"
@@ -34,6 +35,19 @@ bool check_removal(const MonitorSet& monitors, const std::string& address) {
     spdlog::warn("exiting, because {} is not one of the cluster's monitors", address);
   }
   return is_removed;
+}
+
+Result<ClusterConfig> load_monitor_config(const std::string& path,
+                                          const std::string& recovery_key_digits) {
+  Result<ClusterConfig> config = load_cluster_config(path);
+  if (config && !recovery_key_digits.empty()) {
+    const Result<std::string> key = parse_public_key(recovery_key_digits);
+    if (!key) {
+      return make_error(key.error().code, "--disk-recovery-public-key: {}", key.error().message);
+    }
+    config->recovery_public_key = *key;
+  }
+  return config;
 }
 
 Result<void> run_monitor(const ClusterConfig& config, const std::string& address,
@@ -128,6 +142,9 @@ int main(int argc, char** argv) {
       "--api-address", api_address,
       "HOST:PORT of the management API, or off; default: 127.0.0.1, the port plus 1000");
   parser.add_option("--log-level", log_level, "debug, info (default), warn or error");
+  std::string recovery_key_digits;
+  parser.add_option("--disk-recovery-public-key", recovery_key_digits,
+                    "Overrides disk_recovery_public_key in the cluster file");
   bool has_fixed_volume_ids = false;
   parser
       .add_flag("--fixed-volume-ids", has_fixed_volume_ids,
@@ -137,7 +154,7 @@ int main(int argc, char** argv) {
 
   const kobalt::Result<void> result =
       kobalt::initialize_daemon("kobalt-monitor", log_level)
-          .and_then([&] { return kobalt::load_cluster_config(config_path); })
+          .and_then([&] { return kobalt::load_monitor_config(config_path, recovery_key_digits); })
           .and_then([&](const auto& config) {
             return kobalt::run_monitor(config, address, http_address, api_address,
                                        has_fixed_volume_ids);

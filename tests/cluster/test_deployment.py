@@ -197,6 +197,19 @@ def test_join_records_the_site_and_requires_one_once_the_servers_have_sites(depl
     assert 'site = "b"' in (deployment.directory / "hypervisor/kobalt.toml").read_text()
 
 
+def test_monitor_that_joins_on_a_hypervisor_has_the_disks_encrypted(deployment):
+    deployment.initialize_cluster(monitor_count=1)
+    deployment.join_machine("monitor-1", "client")
+    assert "recovery" not in (deployment.directory / "monitor-1/kobalt.toml").read_text()
+    deployment.start_monitor(1)
+    deployment.start_server(1)
+    (disk,) = wait_until(
+        lambda: [each for each in deployment.query_json("disk", "list") if each["state"] == "up"],
+        "the disk is up",
+    )
+    assert disk["is_encrypted"]
+
+
 def test_reinstalled_server_keeps_its_rack_unless_it_names_another(deployment):
     # A single server has no peer with copies of its keys.
     deployment.initialize_cluster(1, "--no-encrypt")
