@@ -7,6 +7,6 @@
 - **Fix:** While a server lacks a registered disk for which it has neither a key nor a tombstone, its blank devices are erased first. Each
   gets an unencrypted label for that, so a restart continues the erasure. Erasing every blank device would delay each new disk by a full
   read, and samples would miss a little data. A real replacement of an unencrypted disk now pays that read, as do blank disks that a server
-  without its keys registers in place of its old ones. A first run on real processes passed without the fix, presumably because the rebuild
-  had overwritten the same blocks.
-- **Tests:** `convert_disk_with_zeroed_header`.
+  without its keys registers in place of its old ones. A cluster that was founded encrypted never pays it. A first run on real processes
+  passed without the fix, presumably because the rebuild had overwritten the same blocks.
+- **Tests:** `convert_disk_with_zeroed_header`, `reinstall_server_with_blank_disks`.

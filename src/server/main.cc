@@ -277,6 +277,7 @@ Result<void> run_server(Arguments arguments) {
   generate_random_bytes(std::as_writable_bytes(std::span(&options.position_key, 1)));
   configure_path_file(*config, options);
   options.key_store = open_key_directory(get_key_directory(*config, options.server_id));
+  options.was_cluster_founded_encrypted = !config->recovery_public_key.empty();
   options.open_position_file = std::bind_front(open_position_file, config->runtime_directory);
   options.view_file = JournalFile::create(
       std::filesystem::path(config->runtime_directory) / ".positions" /

@@ -46,6 +46,8 @@ struct ServerOptions {
   std::string saved_path_changes;
   /// Null if the server cannot encrypt disks. Its methods run on another thread.
   std::shared_ptr<KeyStore> key_store;
+  /// If set, no disk of the cluster has ever had unencrypted data.
+  bool was_cluster_founded_encrypted = false;
   std::function<Secret()> generate_disk_key = [] {
     Secret disk_key;
     generate_random_bytes(disk_key);

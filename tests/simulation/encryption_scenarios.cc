@@ -310,6 +310,29 @@ void convert_disk_with_zeroed_header(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+void reinstall_server_with_blank_disks(Scheduler& scheduler) {
+  Parameters parameters = generate_encrypted_parameters(scheduler, 3);
+  parameters.disk_size_bytes = 256 << 20;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& server = simulation.cluster.get_server(1);
+  const DiskCounters& counters = server.get_disks()[0].get_counters();
+  const std::uint64_t disk_id = fetch_disk(simulation, server, 0).report().disk_id();
+  server.lose_power();
+  server.wipe_disks();
+  server.get_key_store() = std::make_shared<SimulatedKeyStore>();
+  const std::uint64_t previous_read_bytes = counters.read_bytes;
+  server.start_process();
+  simulation.cluster.wait_until("a new disk is up", [&] {
+    const proto::ListedDisk disk = fetch_disk(simulation, server, 0);
+    return disk.report().is_encrypted() && disk.report().disk_id() != disk_id &&
+           disk.state() == proto::DISK_STATE_UP;
+  });
+  require_condition(counters.read_bytes - previous_read_bytes < parameters.disk_size_bytes / 2,
+                    "the blank disk is used without an erasure");
+  simulation.require_convergence();
+}
+
 void convert_disks(Scheduler& scheduler, bool has_faults) {
   Parameters parameters =
       generate_conversion_parameters(scheduler, scheduler.get_random().choose_value({3, 4}));
@@ -367,6 +390,7 @@ std::vector<Scenario> list_encryption_scenarios() {
           {"replace_holders_that_cannot_store_key", replace_holders_that_cannot_store_key},
           {"convert_disks_with_read_only_boot_device", convert_disks_with_read_only_boot_device},
           {"convert_disk_with_zeroed_header", convert_disk_with_zeroed_header},
+          {"reinstall_server_with_blank_disks", reinstall_server_with_blank_disks},
           {"convert_disks_under_load", convert_disks_under_load}};
 }
 

@@ -113,6 +113,8 @@ void ServerNode::start_components(const RpcContext& context) {
     return disks_[index].open_device(get_loop());
   };
   options.key_store = key_store_;
+  options.was_cluster_founded_encrypted =
+      !get_environment().parameters.monitor.recovery_public_key.empty();
   options.generate_disk_key = [this] {
     const std::array seed{get_loop().generate_random()};
     const Secret disk_key = derive_secret({}, "simulation", std::as_bytes(std::span(seed)));

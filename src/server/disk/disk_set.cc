@@ -553,7 +553,8 @@ void DiskSet::prepare_disks(Task done) {
            (device == nullptr || device->get_status() == DiskStatus::kBlank);
   };
   const bool may_blank_disk_have_data =
-      keys_.is_enabled() && std::ranges::any_of(registration_.disks(), is_lost_unencrypted_disk);
+      keys_.is_enabled() && !context_.options.was_cluster_founded_encrypted &&
+      std::ranges::any_of(registration_.disks(), is_lost_unencrypted_disk);
   const auto format_disk = [may_blank_disk_have_data](Disk* disk, Task finish) {
     const bool needs_erasure =
         may_blank_disk_have_data && disk->get_status() == DiskStatus::kBlank && !disk->was_erased();
