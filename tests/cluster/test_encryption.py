@@ -118,6 +118,8 @@ def test_running_server_adopts_a_key_despite_damaged_copies(start_cluster):
     create_marked_volume(cluster)
     path = cluster.get_disk_paths("server-1")[0]
     disk_id = list_disks(cluster)[path]["id"]
+    # Otherwise the disk is rebuilt 30 s after its server's start.
+    cluster.run_kobalt("server", "maintenance", "on", 1)
     cluster.stop_cluster()
     (get_key_directory(cluster, 1) / disk_id).write_bytes(b"")
     for server_id in (2, 3):
@@ -131,11 +133,13 @@ def test_running_server_adopts_a_key_despite_damaged_copies(start_cluster):
 
     wait_until(try_restore, "the server with the intact copy has reported")
     wait_for_disk_state(cluster, path, "up")
+    cluster.run_kobalt("server", "maintenance", "off", 1)
+    copies = [get_key_directory(cluster, server_id) / disk_id for server_id in (2, 3, 4)]
     wait_until(
-        lambda: len({each.read_bytes() for each in list_key_files(cluster, disk_id)}) == 2,
-        "the sealed copies are equal",
+        lambda: len({each.read_bytes() for each in copies}) == 1, "the sealed copies are equal"
     )
     check_marked_volume(cluster)
+    assert len({each.read_bytes() for each in list_key_files(cluster, disk_id)}) == 2
     assert count_formats(cluster) == 8
 
 
