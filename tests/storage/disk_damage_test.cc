@@ -215,6 +215,28 @@ TEST_F(DiskStoreTest, SalvageSkipsDamagedCommitAndWritesNothing) {
   EXPECT_EQ(disk.get_counters().write_count, write_count);
 }
 
+// HANG-138.
+TEST_F(DiskStoreTest, SalvageRepeatsTheReadsOfManyDamagedLogBlocksTogether) {
+  constexpr std::uint32_t kCommitCount = 100;
+  for (std::uint32_t index = 0; index < kCommitCount; ++index) {
+    ASSERT_TRUE(write_blocks({1, index}, {0, 1}));
+  }
+  scheduler.run_until_idle();
+  for (std::uint32_t index = 2; index < kCommitCount - 2; index += 2) {
+    disk.flip_bit((Geometry::kHeaderBlocks + index) * kBlockBytes);
+  }
+  ASSERT_EQ(get_error_code(open_disk()), ErrorCode::kCorrupted);
+
+  const Duration start_time = scheduler.get_time();
+  ASSERT_TRUE(salvage_disk());
+  EXPECT_LT(scheduler.get_time() - start_time, std::chrono::seconds(2));
+  std::size_t block_count = 0;
+  for (std::uint32_t index = 0; index < kCommitCount; ++index) {
+    block_count += count_readable_blocks({1, index});
+  }
+  EXPECT_EQ(block_count, kCommitCount / 2 + 2);
+}
+
 TEST_F(DiskStoreTest, RewritingMetadataRepairsLogOwnerRecordAndSuperblocks) {
   ASSERT_TRUE(write_blocks(kKey, {0, 1}));
   ASSERT_TRUE(write_owner_record("record"));

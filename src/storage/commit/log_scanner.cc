@@ -25,8 +25,8 @@ void LogScanner::read_commits(Callback<std::vector<LogCommit>> callback) {
       {{geometry.get_log_address(next_offset_), count_before_wrap},
        {geometry.get_log_address(0), block_count - count_before_wrap}}};
   const auto check_block = [this](std::uint32_t index, ByteSpan block) {
-    return index > 0 || !is_rereading_ ||
-           decode_log_block(block, superblock_.format_id, next_offset_).has_value();
+    return !is_rereading_ || (index > 0 && !should_skip_damage_) ||
+           decode_log_block(block, superblock_.format_id, next_offset_ + index).has_value();
   };
   device_.read_checked(
       runs, check_block,
@@ -53,10 +53,12 @@ Result<void> LogScanner::process_window(const VerifiedBlocks& window) {
       return tl::unexpected(*end_read_error_);
     }
   }
+  // A series of repeated reads takes 255 ms, so a salvage runs one for all blocks of a window.
+  const bool is_window_reread = is_rereading_ && should_skip_damage_;
   for (std::size_t index = 0; index < window.data.size() / kBlockBytes; ++index, ++next_offset_) {
     const auto bytes = window.data.get_span().subspan(index * kBlockBytes, kBlockBytes);
     std::optional<LogBlock> block = decode_log_block(bytes, superblock_.format_id, next_offset_);
-    is_rereading_ = !block && !log_end_offset_ && !is_rereading_;
+    is_rereading_ = !block && !log_end_offset_ && !is_rereading_ && !is_window_reread;
     if (is_rereading_) {
       return {};
     }
