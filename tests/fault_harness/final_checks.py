@@ -27,6 +27,10 @@ def check_replicas(command_line: CommandLine, record: RecordWriter) -> None:
 def check_encryption(command_line: CommandLine, record: RecordWriter) -> None:
     """Records whether every disk is encrypted, and shows no sector of a guest."""
     for disk in command_line.query_json("disk list"):
+        if not disk["path"]:
+            description = f"server {disk['server_id']} reports the path of disk {disk['id']}"
+            record.write_event(Observation(Promise.CONVERGENCE, False, description))
+            continue
         sector_count = count_payload_sectors(Path(disk["path"]).read_bytes())
         is_hidden = disk["is_encrypted"] and sector_count == 0
         description = f"{disk['path']} is encrypted, and shows {sector_count} sectors of guests"
