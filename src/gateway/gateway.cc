@@ -141,7 +141,8 @@ Gateway::Gateway(const RpcContext& context, GatewayOptions options, GatewayHost&
       dispatcher_(dispatcher),
       monitors_(context, options_.monitor_addresses),
       control_server_(std::make_unique<RpcServer>(context)),
-      resumer_(context.loop, host, dispatcher),
+      resumer_(context.loop, monitors_, host, dispatcher, options_.identity.name(),
+               std::bind_front(&Gateway::restore_target, this)),
       reconciler_(context.loop, monitors_, host, dispatcher, options_.identity,
                   std::bind_front(&Gateway::restore_target, this),
                   [this, handler = std::move(restoration_handler)](Result<void> result) mutable {

@@ -32,7 +32,7 @@ from wire_client import (
     read_credential,
 )
 
-NOT_FOUND, PERMISSION_DENIED, FENCED = 2, 13, 17
+NOT_FOUND, CONFLICT, PERMISSION_DENIED, FENCED = 2, 5, 13, 17
 MAX_SEQUENCE = (1 << 63) - 1
 WRITE_BLOCKS, READ_BLOCKS, READ_VERSIONS, GET_CHUNK_DIGESTS = 1, 2, 3, 11
 MERGE_CHUNK, SEAL_CHUNK, RELAY_WRITE, AWAIT_WRITE = 12, 13, 50, 51
@@ -174,6 +174,8 @@ class GatewayHost:
         code, reply, _ = self.call_method(RENEW_LEASES, {1: attachment})
         is_fenced = reply.endswith(encode_message({2: attachment}))
         assert code == NOT_FOUND or is_fenced, reply
+        # After a restore of etcd, NOT_FOUND would fence the holder of a later generation.
+        assert self.call_method(WATCH_VOLUME, {1: volume_id, 4: generation + 1})[0] == CONFLICT
         unchanged = self.cluster.query_json("volume", "info", name)
         assert unchanged | {"used_bytes": 0} == volume | {"used_bytes": 0}
         return method_ids

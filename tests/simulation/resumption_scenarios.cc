@@ -206,6 +206,35 @@ void restart_fenced_gateway_without_monitors(Scheduler& scheduler) {
   guest.require_cover(kRead);
 }
 
+/// Until a server reports a later commit, the monitors list no volume for the gateway.
+void restore_etcd_under_continued_attachment(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_resumption_parameters(scheduler));
+  Cluster& cluster = simulation.cluster;
+  const auto backup = cluster.get_etcd().get_entries();
+  ExportedGuest guest(simulation);
+  guest.require_cover(kWrite);
+  crash_monitors(simulation);
+  scheduler.run_for(1s);
+  const auto current = cluster.get_etcd().get_entries();
+  restart_process(guest.get_gateway());
+  guest.require_cover(kWrite);
+
+  for (ServerNode& server : cluster.get_servers()) {
+    set_separated_from_monitors(simulation, server, true);
+  }
+  cluster.get_etcd().restore_entries(backup);
+  std::ranges::for_each(cluster.get_monitors(), &Node::start_process);
+  scheduler.run_for(2 * kResumptionTimeout);
+  require_condition(guest.try_cover(kRead, 1s), "the continued attachment keeps serving");
+  restart_process(guest.get_gateway());
+  require_condition(guest.try_cover(kWrite, kResumptionTimeout), "the next process serves too");
+
+  crash_monitors(simulation);
+  scheduler.run_for(1s);
+  cluster.get_etcd().restore_entries(current);
+  require_new_generation(simulation, guest, 1);
+}
+
 /// Only the predecessor knew that the rolled-back disk had acknowledged the write.
 void restart_gateway_beside_unverified_copy(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_resumption_parameters(scheduler));
@@ -456,6 +485,7 @@ std::vector<Scenario> list_resumption_scenarios() {
           {"restart_gateway_beside_silent_servers", restart_gateway_beside_silent_servers},
           {"stop_gateway_around_monitor_outage", stop_gateway_around_monitor_outage},
           {"restart_fenced_gateway_without_monitors", restart_fenced_gateway_without_monitors},
+          {"restore_etcd_under_continued_attachment", restore_etcd_under_continued_attachment},
           {"restart_gateway_beside_unverified_copy", restart_gateway_beside_unverified_copy},
           {"restart_servers_without_monitors", restart_servers_without_monitors},
           {"roll_back_disk_without_monitors", roll_back_disk_without_monitors},

@@ -34,14 +34,15 @@ void Export::update_state(proto::LocalExport state) {
   state_ = std::move(state);
 }
 
-void Export::start_checkpoints(std::uint64_t lock_id) {
-  volume_->set_checkpoint_handler([this, lock_id](const proto::AttachmentCheckpoint* attachment) {
+void Export::start_checkpoints(ClusterId cluster_id, std::uint64_t lock_id) {
+  volume_->set_checkpoint_handler([=, this](const proto::AttachmentCheckpoint* attachment) {
     const ExportKey key = get_export_key(state_);
     if (attachment == nullptr) {
       host_.remove_checkpoint(key);
       return;
     }
     proto::ExportCheckpoint checkpoint;
+    checkpoint.set_cluster_id(cluster_id);
     checkpoint.set_lock_id(lock_id);
     checkpoint.set_session_id(state_.record().session_id());
     *checkpoint.mutable_attachment() = *attachment;

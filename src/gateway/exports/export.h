@@ -31,8 +31,8 @@ class Export final : private ClientGate {
   /// Takes all but the clients from `state`, which is of the same session.
   void update_state(proto::LocalExport state);
 
-  /// Saves the volume's checkpoints, for a successor with `lock_id`, until stop_serving.
-  void start_checkpoints(std::uint64_t lock_id);
+  /// Saves the volume's checkpoints, for a successor with the same ids, until stop_serving.
+  void start_checkpoints(ClusterId cluster_id, std::uint64_t lock_id);
 
   /// A provisional export accepts connections before the monitors have opened it. Its requests
   /// wait, unless it continues a checkpoint.

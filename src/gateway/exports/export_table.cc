@@ -248,7 +248,8 @@ Result<void> ExportTable::serve_checkpoint(const ExportKey& key) {
 std::optional<proto::ExportCheckpoint> ExportTable::load_checkpoint(
     const proto::LocalExport& state) const {
   std::optional<proto::ExportCheckpoint> checkpoint = host_.load_checkpoint(get_export_key(state));
-  const bool is_valid = checkpoint && checkpoint->lock_id() == options_.identity.lock_id() &&
+  const bool is_valid = checkpoint && checkpoint->cluster_id() == context_.cluster_id &&
+                        checkpoint->lock_id() == options_.identity.lock_id() &&
                         checkpoint->session_id() == state.record().session_id() &&
                         checkpoint->attachment().restart_count() < kMaxRestartCount;
   return is_valid ? checkpoint : std::nullopt;
@@ -360,7 +361,7 @@ Result<proto::ExportInfo> ExportTable::serve_export(Attach& attach, proto::Local
     }
     return forward_error(started);
   }
-  entry->start_checkpoints(options_.identity.lock_id());
+  entry->start_checkpoints(context_.cluster_id, options_.identity.lock_id());
   spdlog::info("volume {}: serving", attach.target.name());
   if (const Result<void> listening = entry->update_tcp_listener(); !listening) {
     if (attach.request.mode() != proto::ATTACH_RESUME) {

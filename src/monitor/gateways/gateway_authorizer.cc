@@ -140,6 +140,12 @@ bool GatewayAuthorizer::allows_request(const ChangeDraft& draft,
   });
 }
 
+// An unknown generation then fails as in a renewal. kNotFound would fence the caller.
+bool GatewayAuthorizer::allows_request(const ChangeDraft& draft, const proto::VolumeInfo& watched) {
+  return draft.is_generation_unknown(watched.volume_id(), watched.generation()) ||
+         is_caller_member(draft, draft.find_volume(watched.volume_id()));
+}
+
 bool GatewayAuthorizer::is_caller_member(const ChangeDraft& draft,
                                          const proto::VolumeRecord* volume) {
   return volume != nullptr && (may_act_as(draft.get_caller(), volume->holder()) ||

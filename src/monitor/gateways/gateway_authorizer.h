@@ -101,6 +101,8 @@ class GatewayAuthorizer {
                                     const proto::SharingRequest& request) const;
   [[nodiscard]] static bool allows_request(const ChangeDraft& draft,
                                            const proto::RenewLeasesRequest& request);
+  [[nodiscard]] static bool allows_request(const ChangeDraft& draft,
+                                           const proto::VolumeInfo& watched);
 
   // `volume` may be null.
   static bool is_caller_member(const ChangeDraft& draft, const proto::VolumeRecord* volume);
