@@ -6,10 +6,14 @@
 #include <xxh_x86dispatch.h>
 #endif
 
+#include "base/vector_registers.h"
+
 namespace kobalt {
 
 std::uint64_t compute_content_hash(ByteSpan bytes, std::uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+  const std::uint64_t hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+  clear_upper_vector_registers();
+  return hash;
 }
 
 }  // namespace kobalt
