@@ -22,6 +22,7 @@
 #include "gateway/worker_thread.h"
 #include "io/daemon.h"
 #include "io/linux_event_loop.h"
+#include "io/polling_policy.h"
 #include "io/socket_address.h"
 #include "io/timer.h"
 #include "metrics/metrics_endpoint.h"
@@ -50,6 +51,7 @@ struct Arguments {
   bool ignores_libvirt = false;
   unsigned thread_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount);
+  std::string busy_poll = "0s";
   std::string http_address;
   std::string log_level = "info";
 };
@@ -215,6 +217,10 @@ Result<void> run_gateway(const Arguments& arguments) {
                       "--site needs at most {} bytes of UTF-8, without control characters",
                       kMaxLabelBytes);
   }
+  if (Result<void> configured = PollingPolicy::set_fixed_duration(arguments.busy_poll);
+      !configured) {
+    return configured;
+  }
   device::avoid_reclaim_deadlock();
   const std::string name = arguments.name.empty() ? config->gateway_name : arguments.name;
   return LinuxHost::acquire_directory(config->runtime_directory, name)
@@ -251,6 +257,10 @@ int main(int argc, char** argv) {
   app.add_option("--threads", arguments.thread_count, "The threads that share the volumes")
       ->check(CLI::Range(1U, kobalt::kMaxThreadCount))
       ->capture_default_str();
+  app.add_option("--busy-poll", arguments.busy_poll,
+                 "Poll this long before sleeping, such as 2ms; for dedicated cores")
+      ->envname("KOBALT_GATEWAY_BUSY_POLL")
+      ->type_name("DURATION");
   const std::map<std::string, kobalt::SpreadMode> spread_modes{
       {"load", kobalt::SpreadMode::kByLoad},
       {"never", kobalt::SpreadMode::kNever},

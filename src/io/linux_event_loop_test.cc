@@ -86,10 +86,10 @@ TEST(PollingPolicyTest, StopsPollingAfterFailuresExceptForProbes) {
 
 TEST(PollingPolicyTest, IgnoresFailuresWithAFixedDuration) {
   PollingPolicy policy;
-  PollingPolicy::set_fixed_duration(std::chrono::milliseconds(2));
+  ASSERT_TRUE(PollingPolicy::set_fixed_duration("2ms"));
   policy.record_poll(false);
   EXPECT_EQ(policy.choose_poll_duration(TimePoint::clock::now()), std::chrono::milliseconds(2));
-  PollingPolicy::set_fixed_duration(Duration::zero());
+  EXPECT_TRUE(PollingPolicy::set_fixed_duration("0s"));
   EXPECT_EQ(policy.choose_poll_duration(TimePoint::clock::now()), Duration::zero());
 }
 

@@ -1,18 +1,13 @@
 #include "io/polling_policy.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
-#include <limits>
 #include <utility>
-#include <vector>
 
+#include "base/units.h"
 #include "io/cpu_affinity.h"
 
 namespace kobalt {
@@ -24,20 +19,7 @@ constexpr int kFailedPollCost = 3;
 /// Without credit, one wait in this many still polls, to notice that the load has changed.
 constexpr int kProbeInterval = 64;
 constexpr Duration kLoadCheckInterval = std::chrono::milliseconds(20);
-
-/// Parses the 2 of "0.10 0.20 0.30 2/345 6789". An unreadable file counts as a busy machine.
-int read_runnable_thread_count(const FileDescriptor& load_file) {
-  constexpr std::size_t kRunnableFieldIndex = 3;
-  std::array<char, 128> text{};
-  const ssize_t size_bytes = ::pread(load_file.get_number(), text.data(), text.size(), 0);
-  const std::vector<absl::string_view> fields = absl::StrSplit(
-      absl::string_view(text.data(), std::max<ssize_t>(size_bytes, 0)), absl::ByAnyChar(" /"));
-  int count = 0;
-  return fields.size() > kRunnableFieldIndex &&
-                 absl::SimpleAtoi(fields[kRunnableFieldIndex], &count)
-             ? count
-             : std::numeric_limits<int>::max();
-}
+constexpr double kMinIdleCoreCount = 1;
 
 /// Returns how often the kernel has taken the calling thread's core for another thread.
 std::int64_t read_preemption_count() {
@@ -53,7 +35,15 @@ std::atomic<Duration>& get_fixed_duration() {
 
 }  // namespace
 
-void PollingPolicy::set_fixed_duration(Duration duration) { get_fixed_duration() = duration; }
+Result<void> PollingPolicy::set_fixed_duration(std::string_view text) {
+  const Result<Duration> duration = parse_duration(text);
+  if (!duration || *duration > std::chrono::seconds(1)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--busy-poll {} is not a duration of at most 1s, such as 2ms", text);
+  }
+  get_fixed_duration() = *duration;
+  return {};
+}
 
 Duration PollingPolicy::choose_poll_duration(TimePoint now) {
   if (const Duration duration = get_fixed_duration(); duration > Duration::zero()) {
@@ -73,16 +63,18 @@ void PollingPolicy::record_poll(bool has_found_event) {
 bool PollingPolicy::has_idle_core(TimePoint now) {
   if (now >= next_load_check_time_) {
     next_load_check_time_ = now + kLoadCheckInterval;
-    if (!load_file_.is_open()) {
-      load_file_ = FileDescriptor(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
-    }
-    // The count covers the whole machine, so it says little about the cores of a confined thread.
     static const auto kMachineCoreCount = static_cast<int>(::sysconf(_SC_NPROCESSORS_ONLN));
     const int core_count = count_allowed_cores();
-    has_idle_core_ = read_runnable_thread_count(load_file_) < core_count;
-    if (!has_idle_core_ && core_count < kMachineCoreCount) {
+    if (machine_load_.read_runnable_thread_count() < core_count) {
+      has_idle_core_ = true;
+    } else if (core_count < kMachineCoreCount) {
+      // The machine's load says little about the cores of a confined thread.
       const std::int64_t count = read_preemption_count();
       has_idle_core_ = std::exchange(preemption_count_, count) == count;
+    } else {
+      // On a busy machine the kernel queues woken threads behind running ones while other cores
+      // are idle. Threads that poll are not woken, so they spread over the cores.
+      has_idle_core_ = machine_load_.measure_idle_cores(now) >= kMinIdleCoreCount;
     }
   }
   return has_idle_core_;

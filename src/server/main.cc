@@ -167,16 +167,6 @@ Result<void> assign_loops(ServerLoops& loops, int thread_count, const RpcContext
   });
 }
 
-Result<void> configure_polling(const std::string& text) {
-  const Result<Duration> duration = parse_duration(text);
-  if (!duration || *duration > std::chrono::seconds(1)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--busy-poll {} is not a duration of at most 1s, such as 2ms", text);
-  }
-  PollingPolicy::set_fixed_duration(*duration);
-  return {};
-}
-
 std::string read_machine_id() {
   std::error_code ignored;
   return fmt::format("{}/{}",
@@ -246,7 +236,7 @@ Result<void> run_server(Arguments arguments) {
   if (!budget) {
     return forward_error(budget);
   }
-  if (auto configured = configure_polling(arguments.busy_poll); !configured) {
+  if (auto configured = PollingPolicy::set_fixed_duration(arguments.busy_poll); !configured) {
     return configured;
   }
   // It outlives the main loop, whose pending tasks may hold the Responders of remote connections.

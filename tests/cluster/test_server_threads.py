@@ -72,6 +72,12 @@ def test_polling_server_serves_and_stops_cleanly(start_cluster):
     assert "--busy-poll 1h is not" in get_error(run_command(*command_line, check=False))
 
 
+def test_gateway_refuses_an_invalid_polling_duration(start_cluster):
+    cluster = start_cluster(servers=3)
+    command_line = [*get_command_line(cluster, "gateway-1"), "--busy-poll=1h"]
+    assert "--busy-poll 1h is not" in get_error(run_command(*command_line, check=False))
+
+
 def test_failure_and_return_of_a_disk_close_no_connection(start_cluster, start_load):
     cluster = start_cluster(servers=3, partitions=256, server_argument="--threads=4")
     with cover_first_disks(cluster, "server-1") as (disk,), contextlib.ExitStack() as stack:
