@@ -165,7 +165,7 @@ void LinuxEventLoop::wait_for_events(TimePoint deadline) {
     }
     polling_policy_.record_poll(false);
   }
-  timers_.request_wakeup(deadline);
+  timers_.prepare_wait(deadline, time_);
   // A disk completion interrupts the wait, and becomes an event only when the call returns.
   if (!poller_.collect_events(true)) {
     poller_.collect_events(false);

@@ -1,8 +1,17 @@
 #include "io/timer_queue.h"
 
+#include <algorithm>
+
 #include "io/timer_descriptor.h"
 
 namespace kobalt {
+namespace {
+
+constexpr Duration kImminentWakeupDelay = std::chrono::milliseconds(50);
+/// Bounds the system calls of a busy loop, which is awake anyway when the kernel timer expires.
+constexpr Duration kMinPostponementInterval = std::chrono::milliseconds(1);
+
+}  // namespace
 
 Result<void> TimerQueue::open_descriptor() {
   return watch_descriptor(create_timer_descriptor(), EPOLLIN | EPOLLET);
@@ -37,6 +46,15 @@ void TimerQueue::request_wakeup(TimePoint time) {
     wakeup_time_ = time;
     set_expiration_time(get_descriptor(), time);
   }
+}
+
+void TimerQueue::prepare_wait(TimePoint time, TimePoint now) {
+  if (wakeup_time_ < std::min(time, now + kImminentWakeupDelay) && time != TimePoint::max() &&
+      now >= next_postponement_time_) {
+    next_postponement_time_ = now + kMinPostponementInterval;
+    wakeup_time_ = TimePoint::max();
+  }
+  request_wakeup(time);
 }
 
 }  // namespace kobalt

@@ -32,6 +32,9 @@ class TimerQueue final : public DescriptorWatcher {
 
   /// Makes the poller ready at `time` or earlier.
   void request_wakeup(TimePoint time);
+  /// Like request_wakeup, before a wait. It also postpones the imminent wake-up of a cancelled
+  /// timer, which would cost more than the system call, unless it has just done so.
+  void prepare_wait(TimePoint time, TimePoint now);
 
  private:
   struct Entry {
@@ -44,8 +47,9 @@ class TimerQueue final : public DescriptorWatcher {
   absl::flat_hash_map<EventLoop::TimerId, Entry> entries_;
   absl::btree_set<std::pair<TimePoint, EventLoop::TimerId>> deadlines_;
   EventLoop::TimerId last_timer_id_ = 0;
-  /// Most timers are cancelled, so a pending kernel timer is only ever moved to an earlier time.
+  /// Most timers are cancelled, so a pending kernel timer is rarely moved to a later time.
   TimePoint wakeup_time_ = TimePoint::max();
+  TimePoint next_postponement_time_;
 };
 
 }  // namespace kobalt

@@ -53,7 +53,7 @@ auto OperationDriver::destroy_operation(T& operation) {
     --read_counts_[operation.machine.get_request().chunk_index % read_counts_.size()];
   }
   auto callback = std::move(operation.callback);
-  pools_.get_pool<T>().destroy_object(operation.handle);
+  pools_.get_pool<T>().destroy_operation(operation.handle);
   return callback;
 }
 

@@ -22,6 +22,15 @@ class OperationPool : public ObjectPool<Operation> {
     arm_timer(time);
   }
 
+  /// Also cancels the timer with the last deadline, so that it does not wake an idle thread.
+  void destroy_operation(PoolHandle<Operation> handle) {
+    this->destroy_object(handle);
+    discard_obsolete_deadlines();
+    if (deadlines_.empty()) {
+      timer_.cancel();
+    }
+  }
+
  private:
   struct Deadline {
     TimePoint time;
