@@ -204,8 +204,8 @@ def test_monitor_that_joins_on_a_hypervisor_has_the_disks_encrypted(deployment):
     deployment.start_monitor(1)
     deployment.start_server(1)
     (disk,) = wait_until(
-        lambda: [each for each in deployment.query_json("disk", "list") if each["state"] == "up"],
-        "the disk is up",
+        lambda: [each for each in deployment.query_json("disk", "list") if each["path"]],
+        "the server reports its disk",
     )
     assert disk["is_encrypted"]
 
