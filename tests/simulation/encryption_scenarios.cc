@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/map_lookup.h"
+#include "monitor/commit/commit_sets.h"
 #include "protocol/messages/disk_key_methods.h"
 #include "security/disk_key.h"
 #include "simulation/disk_encryption.h"
@@ -310,6 +311,36 @@ void convert_disk_with_zeroed_header(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// HANG-139.
+void convert_only_disks_of_voters(Scheduler& scheduler) {
+  Parameters parameters = generate_conversion_parameters(scheduler, 4);
+  parameters.disk_count = 1;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  start_encryption(simulation);
+  auto& servers = simulation.cluster.get_servers();
+  const auto find_server_without_disk = [&] {
+    return std::ranges::find_if(servers, [](const ServerNode& candidate) {
+      return candidate.find_context()->assignment.get_disks().empty();
+    });
+  };
+  for (std::size_t count = 0; count < servers.size(); ++count) {
+    const Duration deadline = scheduler.get_time() + 60s;
+    const bool has_stopped = scheduler.run_until([&] {
+      return find_server_without_disk() != servers.end() || scheduler.get_time() > deadline;
+    });
+    require_condition(has_stopped && find_server_without_disk() != servers.end(), "a disk closes");
+    const ServerNode& server = *find_server_without_disk();
+    const ServerId server_id = server.get_server_id();
+    const proto::CommitHistory commits = read_etcd_state(simulation).get_commits();
+    require_condition(
+        !is_voter(commits.sets(), server_id) && !is_voter(commits.previous_sets(), server_id),
+        "no commit needs the vote of the server without a disk");
+    wait_for_encrypted_disk(simulation, server, 0);
+  }
+  simulation.require_convergence();
+}
+
 void reinstall_server_with_blank_disks(Scheduler& scheduler) {
   Parameters parameters = generate_encrypted_parameters(scheduler, 3);
   parameters.disk_size_bytes = 256 << 20;
@@ -391,6 +422,7 @@ std::vector<Scenario> list_encryption_scenarios() {
           {"convert_disks_with_read_only_boot_device", convert_disks_with_read_only_boot_device},
           {"convert_disk_with_zeroed_header", convert_disk_with_zeroed_header},
           {"reinstall_server_with_blank_disks", reinstall_server_with_blank_disks},
+          {"convert_only_disks_of_voters", convert_only_disks_of_voters},
           {"convert_disks_under_load", convert_disks_under_load}};
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/mutation.h"
 #include "base/units.h"
+#include "monitor/commit/commit_sets.h"
 #include "monitor/servers/disk_records.h"
 #include "monitor/servers/registration.h"
 
@@ -370,7 +371,15 @@ proto::DiskOrders DiskPolicy::build_orders(ServerId server_id, const Assignment*
       }));
   const bool has_no_data = state_.get_last_volume_id() == 0 && assessment.are_absent_disks_lost &&
                            view.heartbeat.disk_heartbeat().can_refill();
+  // A drained server is about to lose its vote. Until then, commits may need its disks.
+  const bool is_leaving_voter = compute_weight(record) == 0 &&
+                                state_.get_partition_count(server_id) == 0 &&
+                                (is_voter(state_.get_commits().sets(), server_id) ||
+                                 is_voter(state_.get_commits().previous_sets(), server_id));
   for (const proto::DiskReport& disk : view.get_disk_reports()) {
+    if (is_leaving_voter && disk.condition() == proto::DISK_UP) {
+      continue;
+    }
     const proto::DiskGoal goal = get_directive(record, disk.disk_id()).goal();
     const bool is_leaving = (is_absent(disk) && assessment.are_absent_disks_lost) ||
                             goal == proto::DISK_GOAL_REMOVE || goal == proto::DISK_GOAL_ENCRYPT;

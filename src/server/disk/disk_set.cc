@@ -462,10 +462,13 @@ void DiskSet::maintain_disks() {
       disk->settle_generations(view_.get_generation_revision());
     } else if (!is_listed(*disk) && !has_absent_disk()) {
       disk->release_device();
+    } else if (has_registration_ && disk->needs_erasure() && !disk->is_opening() &&
+               disk->is_quiescent() && find_registered(disk->get_disk_id()) == nullptr &&
+               may_overwrite(*disk)) {
+      // Each `disk add` postpones the next probe, so the erasure does not wait for that.
+      disk->open_disk(OpenMode::kErase, [] {});
     } else if (disk->is_probe_due()) {
-      const bool may_erase = has_registration_ && disk->needs_erasure() && may_overwrite(*disk) &&
-                             find_registered(disk->get_disk_id()) == nullptr;
-      disk->open_disk(may_erase ? OpenMode::kErase : OpenMode::kProbe, [] {});
+      disk->open_disk(OpenMode::kProbe, [] {});
     }
   }
 }
