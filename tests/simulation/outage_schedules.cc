@@ -7,6 +7,7 @@
 
 #include "monitor/commit/commit_sets.h"
 #include "protocol/messages/commit_methods.h"
+#include "simulation/disk_encryption.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/scenario_steps.h"
 
@@ -107,7 +108,7 @@ void run_outdated_archives(Scheduler& scheduler) {
   Random& random = scheduler.get_random();
   Parameters parameters = generate_parameters(random);
   parameters.server_count = random.generate_between(4, 7);
-  Simulation simulation(scheduler, parameters);
+  Simulation simulation(scheduler, choose_encryption(random, parameters));
   Cluster& cluster = simulation.cluster;
   simulation.workload.cover_volumes(OperationKind::kWrite);
   do {

@@ -77,7 +77,7 @@ void run_recoverable_faults(Scheduler& scheduler, const Sites& sites) {
 void run_accepted_losses(Scheduler& scheduler, const Sites& sites) {
   Parameters parameters = generate_one_partition_parameters(scheduler, 8);
   parameters.server_sites = sites;
-  Simulation simulation(scheduler, parameters);
+  Simulation simulation(scheduler, choose_encryption(scheduler.get_random(), parameters));
   simulation.workload.cover_volumes(OperationKind::kWrite);
   run_faults(simulation, DamageLimit::kOneServer);
   simulation.require_convergence();
