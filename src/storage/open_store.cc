@@ -115,8 +115,9 @@ void OpenStore::resume_waiting_work() {
   if (!context_.state.is_read_only) {
     const std::array has_more = {flusher_.start_flushes(), resolver_.start_resolutions(),
                                  pager_.start_paging()};
-    if (std::ranges::count(has_more, true) > 0) {
-      schedule_waiting_work();
+    if (std::ranges::count(has_more, true) > 0 && !maintenance_timer_.is_pending()) {
+      // Unlike a deferred task, it lets the loop handle its events first.
+      maintenance_timer_.start({}, [this] { resume_waiting_work(); });
     }
     compactor_.start_if_needed();
     discarder_.start_if_needed();

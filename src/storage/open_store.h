@@ -80,6 +80,7 @@ class OpenStore final : private CommitPipeline::Observer {
   DiskStore::FailureHandler failure_handler_;
   std::optional<Error> failure_cause_;
   bool is_work_scheduled_ = false;
+  Timer maintenance_timer_{context_.loop};
   Lifetime lifetime_;
 };
 

@@ -53,6 +53,7 @@ class OperationScheduler {
   [[nodiscard]] std::uint32_t get_max_transfer_blocks() const {
     return device_queue_.get_max_transfer_blocks();
   }
+  [[nodiscard]] bool has_device_queue() const { return context_.device.has_queue(); }
   /// Calls SpaceReclaimer::end_read, and resumes the operations that wait for the freed space.
   void end_read(CommitId open_commit_id);
 
