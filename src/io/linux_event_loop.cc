@@ -13,6 +13,9 @@ namespace {
 
 /// How long one iteration keeps running queued completions that queue further ones.
 constexpr Duration kCompletionBudget = std::chrono::microseconds(200);
+/// How long one turn keeps running the tasks of other loops.
+constexpr Duration kTaskBudget = std::chrono::microseconds(250);
+constexpr int kTasksPerClockRead = 4;
 /// A timer this late suggests a pause, during which the replies that it awaits may have arrived.
 constexpr Duration kLateTimerDelay = std::chrono::milliseconds(1);
 
@@ -75,7 +78,7 @@ void LinuxEventLoop::run_turn(std::vector<Task>& tasks, bool has_events) {
     update_time();
     poller_.dispatch_events();
   }
-  run_tasks(tasks);
+  run_first_tasks(tasks);
   timers_.run_due_timers(time_);
   finish_iteration();
   is_running_ = false;
@@ -193,6 +196,18 @@ void LinuxEventLoop::run_tasks(std::vector<Task>& tasks) {
     std::exchange(task, nullptr)();
   }
   running_tasks_.clear();
+}
+
+void LinuxEventLoop::run_first_tasks(std::vector<Task>& tasks) {
+  const TimePoint deadline = time_ + kTaskBudget;
+  auto task = tasks.begin();
+  while (task != tasks.end()) {
+    std::exchange(*task++, nullptr)();
+    if ((task - tasks.begin()) % kTasksPerClockRead == 0 && read_clock() >= deadline) {
+      break;
+    }
+  }
+  tasks.erase(tasks.begin(), task);
 }
 
 void LinuxEventLoop::run_posted_tasks() {

@@ -88,7 +88,8 @@ class LinuxEventLoop final : public EventLoop {
   static TimePoint read_clock();
 
   /// Runs one iteration that does not wait, in which `tasks` follow the events. Unless `has_events`
-  /// or a timer is late, it does not check the descriptors.
+  /// or a timer is late, it does not check the descriptors. The tasks that exceed the iteration's
+  /// time budget stay in `tasks`.
   void run_turn(std::vector<Task>& tasks, bool has_events);
   /// Runs and removes `tasks`. It is not reentrant.
   void run_tasks(std::vector<Task>& tasks);
@@ -103,6 +104,7 @@ class LinuxEventLoop final : public EventLoop {
   void run_iteration(TimePoint wait_deadline);
   void wait_for_events(TimePoint deadline);
   void finish_iteration();
+  void run_first_tasks(std::vector<Task>& tasks);
   void run_posted_tasks();
   void trim_memory();
   [[nodiscard]] bool has_ready_work() const;

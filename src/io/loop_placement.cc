@@ -11,13 +11,28 @@ using Indexes = std::vector<std::size_t>;
 
 /// The weight of a sample in the moving average of a loop's load.
 constexpr double kSampleWeight = 0.5;
-/// Loops are merged if no thread then exceeds this load.
-constexpr double kMergedLoad = 0.55;
-/// The same while even merged cycles would be too short for a split.
-constexpr double kMergedShortCycleLoad = 0.85;
+/// A saturated thread causes another one only above this mean load of all threads.
+constexpr double kMinMeanSplitLoad = 0.75;
+/// Loops are merged if the threads' mean load then stays below this.
+constexpr double kMergedLoad = 0.6;
+/// The same on a machine without spare cores. Larger batches and fewer wake-ups reduce the load.
+constexpr double kMergedLoadWithoutSpareCores = 1.1;
+/// This many threads need no spare cores.
+constexpr std::size_t kUnconditionalThreadCount = 2;
 /// A split must reduce the highest load to this fraction, because it costs cache misses.
 constexpr double kMaxSplitLoadRatio = 0.85;
 constexpr int kBisectionStepCount = 8;
+
+bool has_thread_above(std::span<const LoopPlacement::ThreadSample> threads,
+                      LoopPlacement::ThreadSample limits) {
+  return std::ranges::any_of(threads, [&](const LoopPlacement::ThreadSample& thread) {
+    return thread.load > limits.load && thread.cycle_duration > limits.cycle_duration;
+  });
+}
+
+double sum_loads(std::span<const double> loop_loads) {
+  return std::accumulate(loop_loads.begin(), loop_loads.end(), 0.0);
+}
 
 std::vector<double> sum_thread_loads(std::span<const std::size_t> thread_indexes,
                                      std::span<const double> loop_loads) {
@@ -47,7 +62,7 @@ Indexes pack_loops(std::span<const double> loop_loads, double max_load) {
 /// Returns the thread indexes with the lowest maximum load on at most `thread_count` threads.
 Indexes balance_loops(std::span<const double> loop_loads, std::size_t thread_count) {
   double low = std::ranges::max(loop_loads);
-  double high = std::accumulate(loop_loads.begin(), loop_loads.end(), 0.0);
+  double high = sum_loads(loop_loads);
   for (int step = 0; step < kBisectionStepCount; ++step) {
     const double middle = std::midpoint(low, high);
     (pack_loops(loop_loads, middle).back() < thread_count ? high : low) = middle;
@@ -64,37 +79,49 @@ void LoopPlacement::add_loop() {
 }
 
 bool LoopPlacement::record_sample(std::span<const double> loop_loads,
-                                  std::span<const Duration> cycle_durations) {
+                                  std::span<const ThreadSample> threads, bool has_spare_cores) {
   for (std::size_t index = 0; index < loop_loads.size(); ++index) {
     recent_loads_[index] += kSampleWeight * (loop_loads[index] - recent_loads_[index]);
     window_loads_[index] += loop_loads[index] / kMergeSampleCount;
   }
-  window_cycle_duration_ += std::ranges::max(cycle_durations) / kMergeSampleCount;
-  saturated_sample_count_ = has_saturated_thread(cycle_durations) ? saturated_sample_count_ + 1 : 0;
-  const bool should_split = saturated_sample_count_ >= kSplitSampleCount;
-  if (!should_split && ++window_sample_count_ < kMergeSampleCount) {
+  window_cycle_duration_ +=
+      std::ranges::max(threads, {}, &ThreadSample::cycle_duration).cycle_duration /
+      kMergeSampleCount;
+  const bool is_overloaded = has_thread_above(
+      threads, {kOverloadedLoad,
+                threads.size() == 1 ? kOverloadedSingleCycleDuration : kOverloadedCycleDuration});
+  const bool is_saturated = has_thread_above(threads, {kSaturatedLoad, kSaturatedCycleDuration});
+  saturated_sample_count_ = is_overloaded || is_saturated ? saturated_sample_count_ + 1 : 0;
+  overloaded_sample_count_ = is_overloaded ? overloaded_sample_count_ + 1 : 0;
+  Assignment assignment = thread_indexes_;
+  if (saturated_sample_count_ >= kSplitSampleCount) {
+    const std::size_t count = get_thread_count();
+    const bool may_add_threads =
+        overloaded_sample_count_ >= kSplitSampleCount ||
+        ((has_spare_cores || count < kUnconditionalThreadCount) &&
+         sum_loads(recent_loads_) > kMinMeanSplitLoad * static_cast<double>(count));
+    assignment = plan_split(may_add_threads ? max_thread_count_ : count);
+  }
+  const bool has_added_threads = assignment.back() > thread_indexes_.back();
+  if (has_added_threads || ++window_sample_count_ == kMergeSampleCount) {
+    if (!has_added_threads) {
+      assignment = plan_merge(has_spare_cores).value_or(assignment);
+    }
+    window_sample_count_ = 0;
+    std::ranges::fill(window_loads_, 0);
+    window_cycle_duration_ = {};
+  }
+  if (assignment == thread_indexes_) {
     return false;
   }
-  const Assignment assignment = should_split ? plan_split() : plan_merge();
-  saturated_sample_count_ = window_sample_count_ = 0;
-  std::ranges::fill(window_loads_, 0);
-  window_cycle_duration_ = {};
-  return std::exchange(thread_indexes_, assignment) != assignment;
+  saturated_sample_count_ = overloaded_sample_count_ = 0;
+  thread_indexes_ = std::move(assignment);
+  return true;
 }
 
-bool LoopPlacement::has_saturated_thread(std::span<const Duration> cycle_durations) const {
-  const std::vector<double> thread_loads = sum_thread_loads(thread_indexes_, recent_loads_);
-  for (std::size_t index = 0; index < thread_loads.size(); ++index) {
-    if (thread_loads[index] > kSaturatedLoad && cycle_durations[index] > kSaturatedCycleDuration) {
-      return true;
-    }
-  }
-  return false;
-}
-
-LoopPlacement::Assignment LoopPlacement::plan_split() const {
+LoopPlacement::Assignment LoopPlacement::plan_split(std::size_t max_thread_count) const {
   const double max_load = kMaxSplitLoadRatio * compute_max_load(thread_indexes_, recent_loads_);
-  for (std::size_t count = get_thread_count(); count <= max_thread_count_; ++count) {
+  for (std::size_t count = get_thread_count(); count <= max_thread_count; ++count) {
     if (Assignment assignment = balance_loops(recent_loads_, count);
         compute_max_load(assignment, recent_loads_) <= max_load) {
       return assignment;
@@ -103,11 +130,19 @@ LoopPlacement::Assignment LoopPlacement::plan_split() const {
   return thread_indexes_;
 }
 
-LoopPlacement::Assignment LoopPlacement::plan_merge() const {
-  const bool has_short_cycles = 2 * window_cycle_duration_ < kSaturatedCycleDuration;
-  const double max_load = has_short_cycles ? kMergedShortCycleLoad : kMergedLoad;
-  const std::size_t count = pack_loops(window_loads_, max_load).back() + 1;
-  return count < get_thread_count() ? balance_loops(window_loads_, count) : thread_indexes_;
+std::optional<LoopPlacement::Assignment> LoopPlacement::plan_merge(bool has_spare_cores) const {
+  const auto count_threads = [this](double mean_load) {
+    return static_cast<std::size_t>(sum_loads(window_loads_) / mean_load) + 1;
+  };
+  std::size_t count = count_threads(kMergedLoad);
+  if (!has_spare_cores && 2 * window_cycle_duration_ < kOverloadedCycleDuration) {
+    count = std::min(
+        count, std::max(count_threads(kMergedLoadWithoutSpareCores), kUnconditionalThreadCount));
+  }
+  if (count >= get_thread_count()) {
+    return std::nullopt;
+  }
+  return balance_loops(window_loads_, count);
 }
 
 }  // namespace kobalt

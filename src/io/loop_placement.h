@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -20,21 +21,36 @@ class LoopPlacement {
   static constexpr Duration kSampleInterval = std::chrono::milliseconds(5);
   /// A thread is *saturated* if it exceeds both. Load alone does not show that, because a thread
   /// with short cycles absorbs more requests by forming larger batches.
-  static constexpr double kSaturatedLoad = 0.65;
-  static constexpr Duration kSaturatedCycleDuration = std::chrono::microseconds(500);
-  /// The consecutive samples with a saturated thread that cause a split.
+  static constexpr double kSaturatedLoad = 0.85;
+  static constexpr Duration kSaturatedCycleDuration = std::chrono::microseconds(250);
+  /// A thread is *overloaded* if it exceeds both. Its load may be lower because it waits for a
+  /// core.
+  static constexpr double kOverloadedLoad = 0.65;
+  static constexpr Duration kOverloadedCycleDuration = std::chrono::milliseconds(2);
+  /// The same for a single thread. A second one adds little to the cost of a request.
+  static constexpr Duration kOverloadedSingleCycleDuration = std::chrono::microseconds(500);
+  /// The consecutive samples with a saturated or overloaded thread that cause a split.
   static constexpr int kSplitSampleCount = 2;
   /// Loops are merged if their mean loads over this many samples fit on fewer threads.
   static constexpr int kMergeSampleCount = 20;
+
+  struct ThreadSample {
+    /// The share of the elapsed time in turns.
+    double load = 0;
+    /// The mean time between two checks for events.
+    Duration cycle_duration{};
+  };
 
   explicit LoopPlacement(std::size_t max_thread_count) : max_thread_count_(max_thread_count) {}
 
   /// The new loop has the next index, and joins the thread of the previous one.
   void add_loop();
 
-  /// `loop_loads` has each loop's share of the elapsed time, and `cycle_durations` each thread's
-  /// mean time between two checks for events. Returns whether a loop has moved.
-  bool record_sample(std::span<const double> loop_loads, std::span<const Duration> cycle_durations);
+  /// `loop_loads` has each loop's share of the elapsed time, and `threads` has get_thread_count()
+  /// elements. Without spare cores, only overload adds threads beyond the second, because they
+  /// would wait for cores and form smaller batches. Returns whether a loop has moved.
+  bool record_sample(std::span<const double> loop_loads, std::span<const ThreadSample> threads,
+                     bool has_spare_cores);
 
   [[nodiscard]] std::size_t get_thread_index(std::size_t loop_index) const {
     return thread_indexes_[loop_index];
@@ -46,9 +62,8 @@ class LoopPlacement {
   /// A thread index for each loop.
   using Assignment = std::vector<std::size_t>;
 
-  [[nodiscard]] bool has_saturated_thread(std::span<const Duration> cycle_durations) const;
-  [[nodiscard]] Assignment plan_split() const;
-  [[nodiscard]] Assignment plan_merge() const;
+  [[nodiscard]] Assignment plan_split(std::size_t max_thread_count) const;
+  [[nodiscard]] std::optional<Assignment> plan_merge(bool has_spare_cores) const;
 
   std::size_t max_thread_count_;
   Assignment thread_indexes_ = Assignment(1);
@@ -59,6 +74,7 @@ class LoopPlacement {
   /// Likewise, for the longest cycle duration of each sample.
   Duration window_cycle_duration_{};
   int saturated_sample_count_ = 0;
+  int overloaded_sample_count_ = 0;
   int window_sample_count_ = 0;
 };
 

@@ -21,9 +21,13 @@ class LoopPlacementTest : public testing::Test {
 
   /// Returns the thread index of each loop.
   Indexes record_samples(int count, const std::vector<double>& loads, Duration cycle_duration) {
-    const std::vector<Duration> cycle_durations(kMaxThreadCount, cycle_duration);
     for (int index = 0; index < count; ++index) {
-      placement.record_sample(loads, cycle_durations);
+      std::vector<LoopPlacement::ThreadSample> threads(placement.get_thread_count(),
+                                                       {.cycle_duration = cycle_duration});
+      for (std::size_t loop = 0; loop < kLoopCount; ++loop) {
+        threads[placement.get_thread_index(loop)].load += loads[loop];
+      }
+      placement.record_sample(loads, threads, has_spare_cores);
     }
     Indexes indexes;
     for (std::size_t index = 0; index < kLoopCount; ++index) {
@@ -33,6 +37,8 @@ class LoopPlacementTest : public testing::Test {
   }
 
   LoopPlacement placement{kMaxThreadCount};
+  bool has_spare_cores = true;
+  const std::vector<double> double_loads{0.3, 0.3, 0.35, 0.45, 0.5};
   const std::vector<double> full_loads{0.1, 0.2, 0.2, 0.25, 0.25};
   const std::vector<double> light_loads{0.05, 0.1, 0.1, 0.1, 0.1};
 };
@@ -48,11 +54,21 @@ TEST_F(LoopPlacementTest, KeepsOneThreadForShortCyclesAndForSingleBursts) {
 
 TEST_F(LoopPlacementTest, SplitsUnderSustainedLoadAndMergesAfterIt) {
   const Indexes split{0, 0, 0, 1, 1};
-  EXPECT_EQ(record_samples(1 + LoopPlacement::kSplitSampleCount, full_loads, 1ms), split);
+  EXPECT_EQ(record_samples(LoopPlacement::kSplitSampleCount, full_loads, 1ms), split);
   const std::vector<double> medium_loads{0.1, 0.15, 0.15, 0.2, 0.2};
   EXPECT_EQ(record_samples(5 * LoopPlacement::kMergeSampleCount, medium_loads, 1ms), split);
-  EXPECT_EQ(record_samples(LoopPlacement::kMergeSampleCount - 1, medium_loads, 50us), split);
-  EXPECT_EQ(record_samples(1, medium_loads, 50us), Indexes(kLoopCount));
+  EXPECT_EQ(record_samples(LoopPlacement::kMergeSampleCount - 1, light_loads, 50us), split);
+  EXPECT_EQ(record_samples(1, light_loads, 50us), Indexes(kLoopCount));
+}
+
+TEST_F(LoopPlacementTest, AddsAThirdThreadOnlyWithSpareCoresOrUnderOverload) {
+  has_spare_cores = false;
+  EXPECT_EQ(record_samples(100, double_loads, 500us).back(), 1);
+  has_spare_cores = true;
+  EXPECT_EQ(record_samples(100, double_loads, 500us).back(), 2);
+  has_spare_cores = false;
+  EXPECT_EQ(record_samples(100, double_loads, 500us).back(), 1);
+  EXPECT_EQ(record_samples(100, double_loads, 3ms).back(), 2);
 }
 
 TEST_F(LoopPlacementTest, UsesNoMoreThanTheMaximumThreadCount) {

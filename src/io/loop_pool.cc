@@ -1,7 +1,9 @@
 #include "io/loop_pool.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -11,6 +13,13 @@ namespace kobalt {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
+
+/// The kernel reports idle time in steps of 10 ms.
+constexpr Duration kIdleSampleInterval = std::chrono::milliseconds(40);
+/// The kernel queues threads on busy cores well before the last core is in use. So a machine has
+/// spare cores if this share of them is idle, or this number.
+constexpr double kSpareCoreShare = 0.2;
+constexpr double kSpareCoreCount = 6;
 
 }  // namespace
 
@@ -33,21 +42,29 @@ void PooledLoop::run_exclusively(absl::FunctionRef<void()> function) {
   take_tasks(tasks);
   loop_->run_tasks(tasks);
   function();
-  finish_turn();
-  resume_turns();
-}
-
-void PooledLoop::finish_turn() {
   if (!returned_tasks_.empty()) {
     pool_.main_.deliver_tasks(returned_tasks_);
   }
+  resume_turns();
 }
 
-void LoopPool::MainLoop::finish_turn() {
+void PooledLoop::finish_turn(std::vector<BoundLoop*>& receivers) {
+  if (!returned_tasks_.empty()) {
+    pool_.main_.deliver_tasks(returned_tasks_);
+    receivers.push_back(&pool_.main_);
+  }
+}
+
+void LoopPool::MainLoop::finish_turn(std::vector<BoundLoop*>& receivers) {
   for (PooledLoop* remote : destinations) {
     remote->deliver_tasks(remote->sent_tasks_);
+    receivers.push_back(remote);
   }
   destinations.clear();
+  if (loop->is_stop_requested()) {
+    is_stopped = true;
+    first_thread->interrupt_wait();
+  }
 }
 
 Result<std::unique_ptr<LoopPool>> LoopPool::create(std::size_t max_thread_count,
@@ -64,6 +81,12 @@ Result<std::unique_ptr<LoopPool>> LoopPool::create(std::size_t max_thread_count,
   return pool;
 }
 
+LoopPool::LoopPool(std::size_t max_thread_count, bool should_pin_threads)
+    : should_pin_threads_(should_pin_threads),
+      machine_core_count_(::sysconf(_SC_NPROCESSORS_ONLN)),
+      is_confined_(count_allowed_cores() < machine_core_count_),
+      placement_(max_thread_count) {}
+
 LoopPool::~LoopPool() {
   // The destructor of a returned task may send one.
   std::vector<Task> tasks;
@@ -78,6 +101,7 @@ LoopPool::~LoopPool() {
 
 Result<PooledLoop*> LoopPool::add_loop() {
   return LinuxEventLoop::create().map([this](std::unique_ptr<LinuxEventLoop> loop) {
+    const std::scoped_lock lock(mutex_);
     remote_loops_.push_back(std::make_unique<PooledLoop>(*this, std::move(loop)));
     busy_durations_.emplace_back();
     placement_.add_loop();
@@ -93,16 +117,21 @@ void LoopPool::run(LinuxEventLoop& main_loop) {
   if (should_pin_threads_) {
     pin_thread(0);
   }
-  apply_placement();
   LoopThread& runner = *threads_[0].runner;
+  main_.first_thread = &runner;
+  main_.is_stopped = main_loop.is_stop_requested();
+  {
+    const std::scoped_lock lock(mutex_);
+    apply_placement();
+  }
   TimePoint sample_time = LinuxEventLoop::read_clock();
-  while (!main_loop.is_stop_requested()) {
+  while (!main_.is_stopped) {
     // A pool on one thread has nothing to merge, so only its work makes a sample due.
     const TimePoint due_time = sample_time + LoopPlacement::kSampleInterval;
     const TimePoint now = runner.run_cycle(get_thread_count() > 1 ? due_time : TimePoint::max());
     const Seconds work(runner.get_cycle_sums().seconds - threads_[0].cycle_sums.seconds);
     if (now >= due_time && (get_thread_count() > 1 || 2 * work >= LoopPlacement::kSampleInterval)) {
-      sample_load(now - std::exchange(sample_time, now));
+      sample_load(now, now - std::exchange(sample_time, now));
     }
   }
   for (Thread& thread : threads_) {
@@ -120,7 +149,7 @@ BoundLoop& LoopPool::get_bound_loop(std::size_t loop_index) {
   return *remote_loops_[loop_index - 1];
 }
 
-Duration LoopPool::Thread::measure_cycle_duration() {
+LoopPlacement::ThreadSample LoopPool::Thread::take_sample(Duration elapsed) {
   const LoopThread::CycleSums sums = runner->get_cycle_sums();
   const double seconds = sums.seconds - cycle_sums.seconds;
   if (seconds > 0) {
@@ -129,34 +158,56 @@ Duration LoopPool::Thread::measure_cycle_duration() {
     cycle_duration = std::chrono::duration_cast<Duration>(mean);
     cycle_sums = sums;
   }
-  return cycle_duration;
+  return {.load = Seconds(seconds) / elapsed, .cycle_duration = cycle_duration};
 }
 
-void LoopPool::sample_load(Duration elapsed) {
-  std::vector<Duration> cycle_durations(get_thread_count());
-  for (std::size_t index = 0; index < cycle_durations.size(); ++index) {
-    cycle_durations[index] = threads_[index].measure_cycle_duration();
+void LoopPool::update_spare_cores(TimePoint now) {
+  if (now < next_idle_sample_time_) {
+    return;
   }
+  next_idle_sample_time_ = now + kIdleSampleInterval;
+  const auto core_count = static_cast<double>(machine_core_count_);
+  // The machine's load says little about the cores of a confined process.
+  has_spare_cores_ = is_confined_ || machine_load_.measure_idle_cores(now) >=
+                                         std::min(kSpareCoreShare * core_count, kSpareCoreCount);
+}
+
+void LoopPool::sample_load(TimePoint now, Duration elapsed) {
+  const std::scoped_lock lock(mutex_);
+  update_spare_cores(now);
+  std::vector<LoopPlacement::ThreadSample> thread_samples;
+  thread_samples.reserve(threads_.size());
+  for (Thread& thread : threads_) {
+    thread_samples.push_back(thread.take_sample(elapsed));
+  }
+  thread_samples.resize(get_thread_count());
   std::vector<double> loop_loads(busy_durations_.size());
   for (std::size_t index = 0; index < loop_loads.size(); ++index) {
     const Duration total = get_bound_loop(index).get_busy_duration();
     loop_loads[index] = Seconds(total - std::exchange(busy_durations_[index], total)) / elapsed;
   }
-  if (placement_.record_sample(loop_loads, cycle_durations)) {
+  const std::size_t previous_thread_count = get_thread_count();
+  if (placement_.record_sample(loop_loads, thread_samples, has_spare_cores_)) {
     apply_placement();
+  }
+  if (get_thread_count() > previous_thread_count) {
+    // The last measurement does not cover the new threads.
+    has_spare_cores_ = false;
+    next_idle_sample_time_ = now + kIdleSampleInterval;
+    machine_load_.measure_idle_cores(now);
   }
 }
 
 void LoopPool::apply_placement() {
-  std::vector<std::vector<BoundLoop*>> loops(threads_.size());
-  for (std::size_t index = 1; index < busy_durations_.size(); ++index) {
-    loops[placement_.get_thread_index(index)].push_back(&get_bound_loop(index));
-  }
-  // It follows the others, so that one turn handles the tasks of them all.
-  loops[0].push_back(&main_);
+  thread_count_ = placement_.get_thread_count();
   for (std::size_t index = 0; index < threads_.size(); ++index) {
+    LoopThread::Assignment assignment;
+    for (std::size_t loop = 0; loop < busy_durations_.size() && index < thread_count_; ++loop) {
+      (placement_.get_thread_index(loop) == index ? assignment.own_loops : assignment.other_loops)
+          .push_back(&get_bound_loop(loop));
+    }
     Thread& thread = threads_[index];
-    thread.runner->assign_loops(std::move(loops[index]));
+    thread.runner->assign_loops(std::move(assignment));
     if (index > 0 && index < get_thread_count() && !thread.handle.joinable()) {
       thread.handle = std::jthread(
           [this, index](const std::stop_token& token) { run_helper_thread(index, token); });

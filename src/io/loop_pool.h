@@ -2,13 +2,16 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
+#include <mutex>
 #include <thread>
 #include <vector>
 
 #include "io/linux_event_loop.h"
 #include "io/loop_placement.h"
 #include "io/loop_thread.h"
+#include "io/machine_load.h"
 #include "io/remote_loop.h"
 
 namespace kobalt {
@@ -30,7 +33,7 @@ class PooledLoop final : public RemoteLoop, private BoundLoop {
   friend class LoopPool;
 
   [[nodiscard]] LinuxEventLoop& get_event_loop() override { return *loop_; }
-  void finish_turn() override;
+  void finish_turn(std::vector<BoundLoop*>& receivers) override;
 
   alignas(kCacheLineBytes) LoopPool& pool_;
   std::unique_ptr<LinuxEventLoop> loop_;
@@ -40,9 +43,9 @@ class PooledLoop final : public RemoteLoop, private BoundLoop {
   alignas(kCacheLineBytes) std::vector<Task> returned_tasks_;
 };
 
-/// Runs a main loop and its remote loops on as few threads as their load needs. Each loop is bound
-/// to one thread, and a LoopPlacement moves it when the load changes. So a remote loop's objects
-/// must not depend on thread-local state. journal/server-threads.md has the measurements.
+/// Runs a main loop and its remote loops on as few threads as their load needs. A LoopPlacement
+/// chooses each loop's owner, and the other threads may borrow it. So no loop's objects may depend
+/// on thread-local state. journal/server-threads.md has the measurements.
 class LoopPool {
  public:
   /// With `should_pin_threads`, each thread calls pin_thread with its index.
@@ -55,22 +58,25 @@ class LoopPool {
   Result<PooledLoop*> add_loop();
 
   /// Runs the loops until `main_loop` is stopped. The calling thread counts as one of the pool's,
-  /// and has the main loop. Call it once. Before and afterwards, it may act as the main loop.
+  /// and owns the main loop. Call it once. Before and afterwards, it may act as the main loop.
   void run(LinuxEventLoop& main_loop);
 
-  /// Returns the number of threads that have loops. Call it on the main loop.
-  [[nodiscard]] std::size_t get_thread_count() const { return placement_.get_thread_count(); }
+  /// Returns the number of threads that have loops. Thread-safe.
+  [[nodiscard]] std::size_t get_thread_count() const { return thread_count_; }
 
  private:
   friend class PooledLoop;
 
   struct MainLoop final : BoundLoop {
     [[nodiscard]] LinuxEventLoop& get_event_loop() override { return *loop; }
-    void finish_turn() override;
+    void finish_turn(std::vector<BoundLoop*>& receivers) override;
 
     alignas(kCacheLineBytes) LinuxEventLoop* loop = nullptr;
     /// Includes every loop that has sent tasks.
     std::vector<PooledLoop*> destinations;
+    /// The thread that has called run.
+    LoopThread* first_thread = nullptr;
+    std::atomic<bool> is_stopped;
   };
 
   struct Thread {
@@ -81,21 +87,29 @@ class LoopPool {
     LoopThread::CycleSums cycle_sums;
     Duration cycle_duration{};
 
-    /// Returns the mean duration of the cycles since the previous call, or else the last result.
-    Duration measure_cycle_duration();
+    /// Covers the time since the previous call. Without cycles, it repeats their last duration.
+    LoopPlacement::ThreadSample take_sample(Duration elapsed);
   };
 
-  LoopPool(std::size_t max_thread_count, bool should_pin_threads)
-      : should_pin_threads_(should_pin_threads), placement_(max_thread_count) {}
+  LoopPool(std::size_t max_thread_count, bool should_pin_threads);
 
   /// The main loop has index 0.
   BoundLoop& get_bound_loop(std::size_t loop_index);
-  void sample_load(Duration elapsed);
+  void update_spare_cores(TimePoint now);
+  void sample_load(TimePoint now, Duration elapsed);
   void apply_placement();
   void run_helper_thread(std::size_t thread_index, const std::stop_token& stop_token);
 
   MainLoop main_;
   bool should_pin_threads_;
+  std::int64_t machine_core_count_;
+  bool is_confined_;
+  MachineLoad machine_load_;
+  TimePoint next_idle_sample_time_;
+  bool has_spare_cores_ = false;
+  std::atomic<std::size_t> thread_count_ = 1;
+  /// Guards the members below, because any thread may run the main loop and so call add_loop.
+  std::mutex mutex_;
   LoopPlacement placement_;
   std::vector<std::unique_ptr<PooledLoop>> remote_loops_;
   /// By loop index, at the previous sample.

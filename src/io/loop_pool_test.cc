@@ -110,6 +110,27 @@ TEST_F(LoopPoolTest, KeepsTheOrderOfTasksAndExclusiveCalls) {
   }
 }
 
+TEST_F(LoopPoolTest, DividesALongQueueOfTasksBetweenTurns) {
+  static constexpr int kTaskCount = 100;
+  PooledLoop& remote = *remotes[0];
+  int started_count = 0;
+  int count_after_first_turn = 0;
+  for (int index = 0; index < kTaskCount; ++index) {
+    remote.send_task([&, index] {
+      EXPECT_EQ(started_count++, index);
+      spin_for_duration(100us);
+      if (index == 0) {
+        remote.get_loop().defer_task([&] { count_after_first_turn = started_count; });
+      } else if (index == kTaskCount - 1) {
+        remote.return_task([this] { main_loop->stop(); });
+      }
+    });
+  }
+  run_pool();
+  EXPECT_LE(count_after_first_turn, 4);
+  EXPECT_EQ(started_count, kTaskCount);
+}
+
 TEST_F(LoopPoolTest, WakesForTheTimersAndDescriptorsOfALoopAddedLater) {
   main_loop->defer_task([this] {
     PooledLoop* remote = *pool->add_loop();
