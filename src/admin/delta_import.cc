@@ -93,10 +93,6 @@ struct AttachedImport {
         (has_marker && delta.has_matched_exact_base())) {
       result = delete_snapshot(access.get_session(), reference.select_snapshot(kImportMarker));
     }
-    if (result && should_keep_base(snapshots)) {
-      result = create_snapshot(access, reference.select_snapshot(header.base_snapshot))
-                   .map(kIgnoreReply);
-    }
     return result
         .and_then([&] {
           return marker.run_import([&] { return delta.apply_changes(transfer, volume); });

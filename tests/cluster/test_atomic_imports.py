@@ -63,6 +63,20 @@ def test_interrupted_delta_import_leaves_the_base(cluster, signal_method):
     check_contents(cluster, "standby", wednesday)
 
 
+def test_snapshot_of_the_base_does_not_block_the_deletion_of_its_volume(cluster):
+    monday, tuesday = (bytes([value]) * MIB for value in (1, 2))
+    for name in ("vm", "restored"):
+        import_contents(cluster, name, monday)
+    cluster.run_kobalt("snapshot", "create", "vm@monday")
+    cluster.run_kobalt("volume", "import", export_delta(cluster, "tuesday", tuesday), "restored")
+    assert "has snapshots" in cluster.run_refused("volume", "delete", "restored")
+    cluster.run_kobalt("snapshot", "delete", "restored@tuesday")
+    cluster.run_kobalt("volume", "clone", "restored@monday", "clone")
+    assert "has snapshots" in cluster.run_refused("volume", "delete", "restored")
+    for name in ("clone", "restored"):
+        cluster.run_kobalt("volume", "delete", name)
+
+
 def test_killed_raw_import_leaves_no_usable_volume(cluster):
     with start_transfer(cluster, "import", "-", "disk", stdin=subprocess.PIPE) as process:
         process.stdin.write(b"\1" * 8 * MIB)
@@ -133,5 +147,5 @@ def test_delta_import_is_atomic_before_finalization(start_previous_cluster, sign
 
     cluster.run_kobalt("volume", "import", path, "standby")
     snapshots = cluster.query_json("snapshot", "list", "standby")
-    assert [snapshot["name"] for snapshot in snapshots] == ["monday", "tuesday"]
+    assert [snapshot["name"] for snapshot in snapshots] == ["tuesday"]
     check_contents(cluster, "standby", tuesday)

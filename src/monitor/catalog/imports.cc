@@ -42,6 +42,7 @@ Result<void> add_import_snapshots(ChangeDraft& draft, proto::VolumeRecord& volum
   if (!request.base_snapshot().empty()) {
     result = add_snapshot(volume, request.base_snapshot(), request.created_unix_seconds()).map([&] {
       *volume.mutable_snapshots(first_index)->mutable_layers() = base;
+      volume.mutable_snapshots(first_index)->set_is_import_base(true);
     });
   }
   if (result && !request.result_snapshot().empty()) {
