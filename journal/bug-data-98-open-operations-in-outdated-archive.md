@@ -19,5 +19,10 @@ The first two were reproduced, and passed when the archive was from just after t
 - A repeated deletion of a snapshot leaves the layer map too. By argument only, its fold could bring back rolled-back blocks.
 - A restore job changes only a volume that still names it as its importer.
 
+**A pending marker.** If the archive ended between the import's start and its holder's first report, the marker was not ready. Only an attachment makes it
+so, and the marker refuses attachments. A test met that order by chance. An import that is killed at that point before finalization leaves the same state.
+Export, rollback, clone and attach of the marker now hold the volume until it is ready. Declaring it ready in the recovery would be wrong for a volume
+whose earlier holder had crashed, since its last writes are not sealed.
+
 **Tests.** `test_outdated_archive.py`, and the scenarios `recover_archive_with_open_import` and `recover_archive_with_open_group` with the mutations
 `recovery_keeps_open_import` and `recovery_keeps_open_group`.

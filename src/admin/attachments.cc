@@ -3,6 +3,7 @@
 #include "admin/cluster_version.h"
 #include "admin/gateway_commands.h"
 #include "admin/polling.h"
+#include "admin/snapshots.h"
 #include "admin/volumes.h"
 #include "base/layers.h"
 #include "protocol/access_policy.h"
@@ -165,13 +166,14 @@ Result<void> remove_gateway(Session& session, const AttachmentOptions& options) 
 Result<proto::ExportInfo> attach_volume(Session& session, const AttachmentOptions& options) {
   const std::uint64_t attach_token =
       options.attach_token != 0 ? options.attach_token : session.get_loop().generate_random() | 1U;
-  Result<proto::ExportInfo> info = check_encoding(options)
-                                       .and_then([&] { return check_protocol(session, options); })
-                                       .and_then([&] {
-                                         return retry_on_conflict([&] {
-                                           return request_export(session, options, attach_token);
-                                         });
-                                       });
+  Result<proto::ExportInfo> info =
+      check_encoding(options)
+          .and_then([&] { return check_protocol(session, options); })
+          .and_then([&] { return complete_import_marker(session, options.name); })
+          .and_then([&] {
+            return retry_on_conflict(
+                [&] { return request_export(session, options, attach_token); });
+          });
   if (info && options.is_migrating && !is_snapshot_name(options.name)) {
     // From then on the holder reacts to a request for the volume at once.
     wait_for_settings(session, options.name);

@@ -4,6 +4,7 @@
 #include <ctime>
 #include <tuple>
 
+#include "protocol/messages/import_methods.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -80,6 +81,14 @@ Result<void> wait_for_snapshots(VolumeAccess& access, const VolumeReference& vol
   return get_error_code(result) == ErrorCode::kNotFound ? Result<void>() : result;
 }
 
+Result<void> complete_import_marker(Session& session, const std::string& snapshot_name) {
+  if (!snapshot_name.ends_with(fmt::format("@{}", kImportMarker))) {
+    return {};
+  }
+  VolumeAccess access(session);
+  return wait_for_snapshots(access, {snapshot_name.substr(0, snapshot_name.find('@'))});
+}
+
 Result<void> create_snapshot(Session& session, const std::string& snapshot_name) {
   VolumeAccess access(session);
   return create_snapshot(access, {snapshot_name}).map(kIgnoreReply);
@@ -131,12 +140,17 @@ const proto::SnapshotInfo* find_snapshot(const proto::SnapshotList& snapshots,
 }
 
 Result<void> roll_back_volume(Session& session, const std::string& snapshot_name) {
-  const auto request = session.make_request<proto::SnapshotRequest>(snapshot_name);
-  return session.call_monitor(kRollBackVolume, request).map(kIgnoreReply);
+  return complete_import_marker(session, snapshot_name).and_then([&] {
+    const auto request = session.make_request<proto::SnapshotRequest>(snapshot_name);
+    return session.call_monitor(kRollBackVolume, request).map(kIgnoreReply);
+  });
 }
 
 Result<void> clone_snapshot(Session& session, const std::string& source_name,
                             const std::string& clone_name) {
+  if (Result<void> completed = complete_import_marker(session, source_name); !completed) {
+    return completed;
+  }
   auto request = session.make_request<proto::SnapshotRequest>(source_name);
   request.set_clone_name(clone_name);
   request.set_created_unix_seconds(std::time(nullptr));

@@ -31,6 +31,10 @@ Result<proto::SnapshotList> list_snapshots_with_usage(Session& session,
 /// Returns when the volume has no pending snapshot.
 Result<void> wait_for_snapshots(VolumeAccess& access, const VolumeReference& volume);
 
+/// Makes the snapshot ready if it is a pending kImportMarker. No guest can do that, because the
+/// marker prevents its attachment.
+Result<void> complete_import_marker(Session& session, const std::string& snapshot_name);
+
 /// `name` lacks the volume's name. Returns null if there is no such snapshot.
 const proto::SnapshotInfo* find_snapshot(const proto::SnapshotList& snapshots,
                                          const std::string& name);

@@ -199,7 +199,11 @@ Result<void> VolumeAccess::wait_for_holder(const VolumeReference& reference,
                         "repetition of this command",
                         last_holder, reference.name, activity);
     }
-    return use_volume(reference, [&](Volume& /*attached*/) { return poll_while_held(); });
+    auto request = session_.make_request<proto::AttachVolumeRequest>(reference);
+    // No guest reads through this attachment, so the content may be that of an incomplete import.
+    request.set_is_import(true);
+    return use_attachment(
+        request, [&](Volume& /*attached*/, const auto& /*info*/) { return poll_while_held(); });
   });
 }
 

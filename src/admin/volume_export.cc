@@ -113,6 +113,9 @@ Result<std::uint64_t> export_volume(Session& session, const ExportOptions& optio
                       "--since compares two snapshots; take one and export {}@SNAPSHOT",
                       options.name);
   }
+  if (const Result<void> completed = complete_import_marker(session, options.name); !completed) {
+    return forward_error(completed);
+  }
   const bool has_warned = warn_if_altered(session, options.name);
   // Opening a named pipe blocks, so it precedes the VolumeAccess, which defers cancellations.
   std::optional<VolumeAccess> access;

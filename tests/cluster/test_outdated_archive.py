@@ -4,6 +4,7 @@ import shutil
 import signal
 import subprocess
 import time
+from functools import partial
 
 import pytest
 from dev_cluster import BLOCK_BYTES, MIB, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
@@ -14,7 +15,7 @@ from transfer_support import (
     wait_until_attached,
     write_volume,
 )
-from verified_load import connect_nbd, write_range
+from verified_load import OLD_BLOCK, connect_nbd, read_range, write_range
 
 CONFIRMED_RECOVERY = ("cluster", "recover", "--timeout=5s", "--confirm-data-loss")
 SETTINGS = {"servers": 4, "disks": 1, "disk_size": "64M", "partitions": 1}
@@ -150,6 +151,30 @@ def test_import_that_is_open_in_the_archive_loses_no_later_write(start_cluster, 
     else:
         check_contents(cluster, "disk@tuesday", tuesday)
     assert export_values(cluster, "disk") == [2, 3]
+
+
+def test_pending_import_marker_can_be_used(start_cluster):
+    """A recovery leaves one if the archive ends before the importer has settled the base."""
+    cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=1)
+    names = ("exported", "restored", "cloned", "attached")
+    markers = [f"{name}@kobalt-incomplete-import" for name in names]
+    for name in names:
+        write_range(connect_nbd(cluster.create_and_attach_volume(MIB, name)), 0, OLD_BLOCK)
+    cluster.kill_processes("gateway-1")
+    for name, marker in zip(names, markers, strict=True):
+        with cluster.start_kobalt("snapshot", "create", marker) as process:
+            wait_until(partial(cluster.query_json, "snapshot", "list", name), "it is pending")
+            process.kill()
+        cluster.run_kobalt("volume", "detach", name, "--force")
+        assert not cluster.query_json("snapshot", "list", name)[0]["is_ready"]
+    cluster.start_processes("gateway-1")
+    assert "is incomplete" in cluster.run_refused("volume", "attach", "exported")
+    cluster.run_kobalt("snapshot", "rollback", markers[1])
+    cluster.run_kobalt("snapshot", "delete", markers[1])
+    cluster.run_kobalt("volume", "clone", markers[2], "clone")
+    for name in (markers[0], "restored", "clone"):
+        assert cluster.export_contents(name)[:BLOCK_BYTES] == OLD_BLOCK
+    assert read_range(connect_nbd(cluster.attach_volume(markers[3])), 0, BLOCK_BYTES) == OLD_BLOCK
 
 
 @pytest.mark.parametrize("keeps_content", [False, True])
