@@ -27,12 +27,19 @@ lose data. It passed every simulator run. A tester, a model, then showed on real
 for seconds, which the fault model tolerates. An acknowledged write reverted for good. `test_unreadable_holder.py` has that case.
 
 **Fix.** A merge stores a block as unknown only if a majority really has it so. If the majority would need A's possibly lost copy, the write is
-*undecided*, and A's recovery of the chunk does not end. After 3 s A reports the range. `damage accept-loss` lets its merges go without those
-versions, so A votes and the next seal outranks the write. The decision is in memory, and is asked for again if A restarts before it has recovered.
+*undecided*, and A's recovery of the chunk does not end. After 3 s A reports the range. After `damage accept-loss`, B makes the block durably
+unknown, takes a new incarnation, and replaces it with the newest intact block of the others.
 
-**Limits.** If the write was acknowledged and the volume has been detached cleanly, no seal follows the operator's decision. B then keeps its unknown block,
-status shows `no_good_copy`, and reads that ask B fail until the block is overwritten. By the code, an unverified replica that has exhausted its reserve still stores
-another member's intact write as unknown, since it could otherwise never vote. The older block is then gone if that single copy is damaged later.
+| How the write is given up | Verdict |
+|---|---|
+| A's merges go without it, and the next seal outranks it | The first fix. No seal follows on a cleanly detached volume, so B stayed `no_good_copy`. A also went without B's seal, and forgot the decision at a restart. |
+| A stores its older content under the write's version | The older block may be absent or in an origin, and B's copy may become readable again. |
+| B marks the slot as lost and restores it | That takes the others' stray writes below B's seal, in all 128 blocks. |
+| B reverts the one block | Chosen. The incarnation keeps a copy or an acknowledgement from B that is still in flight from counting. |
 
-**Tests.** `test_damaged_stray_write.py`, `spec/undecided_write.pml`, the scenarios `damage_stray_write_beside_power_cut` and `damage_last_copy_of_*`,
-and the mutations `r10_adopt_undecided_write` and `r10_skip_undecided_write`.
+**A full replica.** An unverified replica that had exhausted its reserve stored another member's intact write as unknown, so that it could vote again.
+One later damage of that only copy then lost the older block. The first guess was that it could otherwise never vote. But it can as soon as the third
+member has the write, and if that is full too, once space is freed. It now omits the data only if the write is sealed or has two copies, or the third member is lost.
+
+**Tests.** `test_damaged_stray_write.py`, `spec/undecided_write.pml`, the scenarios `damage_stray_write_beside_*`, `damage_last_copy_of_*` and `give_up_last_copy_of_*`,
+and the mutations `r10_adopt_undecided_write`, `r10_unverified_omits_single_copy` and `r10_skip_undecided_write`.

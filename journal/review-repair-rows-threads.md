@@ -9,7 +9,7 @@ had no finding. Without the zeros the write survived. `test_unreadable_holder.py
 
 With undecided writes, the read waited through a restart of all servers and without B, and returned the write once B could read it.
 After `damage accept-loss`, another acknowledged block of the chunk was intact. From the code only: a merge that omits a given-up write also omits the
-source's seal, so the seal's effect on the chunk's other blocks is missing on that replica.
+source's seal, so the seal's effect on the chunk's other blocks is missing on that replica. The holder now reverts the block instead, so no merge omits anything.
 
 ## No defect found
 

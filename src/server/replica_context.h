@@ -65,6 +65,11 @@ struct ReplicaContext {
             (partitions.get_chunk_recovery(partition_id, key) == RecoveryState::kUnverified &&
              get_volume_recovery(partition_id, key.volume_id) == RecoveryState::kUnverified));
   }
+  /// Returns the server's incarnation in its installed map, or 0.
+  [[nodiscard]] Incarnation get_map_incarnation() const {
+    const auto entry = view.get_map().servers.find(options.server_id);
+    return entry == view.get_map().servers.end() ? 0 : entry->second.incarnation;
+  }
   /// For a reply. See Disk::publish_position.
   [[nodiscard]] DiskPosition get_position(const Disk& disk) const {
     return tag_position(disk.get_record(), incarnation, disk.publish_position());

@@ -185,6 +185,11 @@ class DiskStore {
   /// replaces it. Fails with kConflict unless it has `version`. See also storage/quarantine.h.
   virtual void invalidate_block(const ChunkKey& key, LayerId layer_id, std::uint32_t block_index,
                                 Version version, Callback<void> callback) = 0;
+  /// Gives up an unknown block of `replacement.layer_id` for the block of `replacement`, which is
+  /// absent or has no data, whatever the versions and the seal. Has no effect unless the stored
+  /// block is durably unknown and has `version`.
+  virtual void revert_block(const ChunkKey& key, std::uint32_t block_index, Version version,
+                            ChunkFragment replacement, Callback<void> callback) = 0;
 
   /// Drops the garbage layers, and merges every other layer that a rule covers into its target,
   /// keeping the higher content version of each block. It copies no data and works on a full disk.

@@ -156,6 +156,14 @@ class LoggedDiskStore final : public DiskStore {
     }
   }
 
+  void revert_block(const ChunkKey& key, std::uint32_t block_index, Version version,
+                    ChunkFragment replacement, Callback<void> callback) override {
+    if (check_writable(callback)) {
+      get_store().get_writer().revert_block(key, block_index, version, std::move(replacement),
+                                            std::move(callback));
+    }
+  }
+
   void fold_chunk(const ChunkKey& key, LayerMap layer_map, Callback<void> callback) override {
     if (check_writable(callback)) {
       get_store().get_remover().fold_chunk(key, std::move(layer_map), std::move(callback));

@@ -411,8 +411,8 @@ void damage_stray_write_beside_power_cut(Scheduler& scheduler) {
 }
 
 /// The servers are in the same state, but the write was acknowledged. The old block must not be
-/// read, and an overwrite ends the wait without an operator.
-template <CommitLoss kLoss>
+/// read. An overwrite ends the wait, and so does an operator, also if no client seals the chunk.
+template <CommitLoss kLoss, bool kIsGivenUp = false>
 void damage_last_copy_of_lost_write(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_waiting_parameters(scheduler, kLoss));
   const auto [restarted, holder, stale] = lose_acknowledged_write(simulation, kLoss);
@@ -425,10 +425,43 @@ void damage_last_copy_of_lost_write(Scheduler& scheduler) {
   holder->start_process();
   require_undecided_write(simulation);
   std::ranges::for_each(simulation.workload.get_clients(), &Node::crash_process);
+  if (kIsGivenUp) {
+    const DeadServerOperator dead_server_operator(simulation);
+    simulation.cluster.wait_until_healthy();
+  }
   simulation.workload.remove_faults();
   move_attachment(simulation);
   simulation.workload.cover_volumes(OperationKind::kWrite);
   simulation.cluster.wait_until_healthy();
+  simulation.require_convergence();
+}
+
+/// A write reaches only the replica with space. One of the full ones loses power, and must not
+/// store the write as unknown, or damage to its only copy would destroy the older block.
+void damage_stray_write_beside_full_replica(Scheduler& scheduler) {
+  Parameters parameters = generate_waiting_parameters(scheduler, CommitLoss::kWholeCommits);
+  use_smallest_disks(parameters, kReplicaCount);
+  Simulation simulation(scheduler, parameters);
+  const auto [holder, restarted, third] = shuffle_replicas(simulation);
+  lose_requests(simulation.cluster.get_servers(), kGetPartitionDigests.id);
+  holder->set_loss_probability(kWriteBlocks, 1);
+  Workload::VolumeSlot& filler = fill_disks(simulation, 1.05);
+  holder->set_loss_probability(kWriteBlocks, 0);
+  enqueue_cover(simulation, OperationKind::kWrite);
+  scheduler.run_for(1s);
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
+  restarted->lose_power();
+  restarted->start_process();
+  simulation.workload.remove_faults();
+  move_attachment(simulation);
+  enqueue_cover(simulation, OperationKind::kRead);
+  scheduler.run_for(10s);
+  require_condition(restarted->find_context()->get_store(0).list_damaged_chunks().empty(),
+                    "the full replica stores no block as unknown");
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::crash_process);
+  damage_guest_data(simulation, *holder);
+  simulation.remove_faults();
+  simulation.workload.delete_volume(filler);
   simulation.require_convergence();
 }
 
@@ -486,6 +519,11 @@ std::vector<Scenario> list_lost_commit_scenarios() {
       {"damage_last_copy_of_dropped_write", damage_last_copy_of_lost_write<CommitLoss::kData>},
       {"damage_last_copy_of_lost_commit",
        damage_last_copy_of_lost_write<CommitLoss::kWholeCommits>},
+      {"give_up_last_copy_of_dropped_write",
+       damage_last_copy_of_lost_write<CommitLoss::kData, true>},
+      {"give_up_last_copy_of_lost_commit",
+       damage_last_copy_of_lost_write<CommitLoss::kWholeCommits, true>},
+      {"damage_stray_write_beside_full_replica", damage_stray_write_beside_full_replica},
       {"verify_volume_through_its_holder", verify_volume_through_its_holder},
       {"give_up_server_after_power_cut", give_up_server_after_power_cut},
       {"lose_last_commit_of_replicated_write", lose_last_commit_of_replicated_write},

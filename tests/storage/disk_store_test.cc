@@ -237,6 +237,59 @@ TEST_F(DiskStoreTest, FullDiskStoresVersionsForASealAndKeepsRoomForOverwrites) {
   EXPECT_EQ(get_store().list_damaged_chunks().size(), 1);
 }
 
+TEST_F(DiskStoreTest, RevertsOnlyADurablyUnknownBlockAndKeepsTheSeal) {
+  constexpr ChunkKey kKey{1, 0};
+  constexpr Version kGivenUp{1, 5};
+  constexpr Version kSeal{2, 0};
+  const ChunkFragment older = make_fragment(kKey, {0, 1}, 3);
+  const auto revert_block = [&](std::uint32_t index, Version version,
+                                std::vector<BlockExtent> extents) {
+    ChunkFragment replacement{.layer_id = current_layer_id};
+    replacement.extents.assign(extents.begin(), extents.end());
+    return call_store<void>(&DiskStore::revert_block, kKey, index, version, replacement);
+  };
+  ASSERT_TRUE(call_store<void>(&DiskStore::adopt_seal, get_partition_id(kKey), kKey, kSeal,
+                               std::vector{make_fragment(kKey, {0, 2}, 5)},
+                               SpacePolicy::kKeepReserve));
+  ASSERT_TRUE(revert_block(0, kGivenUp, {}));
+  EXPECT_EQ(count_readable_blocks(kKey), 2) << "an intact block stays";
+  for (const std::uint32_t index : {0, 1}) {
+    ASSERT_TRUE(
+        call_store<void>(&DiskStore::invalidate_block, kKey, current_layer_id, index, kGivenUp));
+  }
+  ASSERT_TRUE(revert_block(1, {1, 4}, {}));
+  EXPECT_EQ(read_fragment(kKey)->extents.back().range.get_end_block(), 2)
+      << "another version stays";
+
+  ASSERT_TRUE(revert_block(0, kGivenUp, {{{0, 1}, BlockContent::kUnknown, {1, 3}}}));
+  ASSERT_TRUE(revert_block(1, kGivenUp, {}));
+  ASSERT_TRUE(merge_fragment(kKey, older));
+  ASSERT_TRUE(open_disk());
+  const ChunkFragment stored = read_fragment(kKey).value();
+  EXPECT_EQ(stored.seal, kSeal);
+  EXPECT_EQ(stored.extents, older.extents);
+  EXPECT_EQ(stored.checksums, older.checksums);
+  EXPECT_TRUE(get_store().list_damaged_chunks().empty());
+}
+
+TEST_F(DiskStoreTest, RevertsTheOnlyBlockOfAChunkToAnAbsentOne) {
+  constexpr ChunkKey kKey{1, 0};
+  ASSERT_TRUE(merge_fragment(kKey, make_fragment(kKey, {0, 1}, 5)));
+  ASSERT_TRUE(
+      call_store<void>(&DiskStore::invalidate_block, kKey, current_layer_id, 0, Version{1, 5}));
+  ASSERT_TRUE(call_store<void>(&DiskStore::revert_block, kKey, 0, Version{1, 5},
+                               ChunkFragment{.layer_id = current_layer_id}));
+  for (int open_count = 0; open_count < 2; ++open_count) {
+    EXPECT_TRUE(read_fragment(kKey).value().extents.empty());
+    EXPECT_TRUE(get_store().list_damaged_chunks().empty());
+    EXPECT_EQ(call_store<std::vector<Digest>>(&DiskStore::get_partition_digests,
+                                              std::vector{get_partition_id(kKey)})
+                  .value(),
+              std::vector<Digest>{0});
+    ASSERT_TRUE(open_disk());
+  }
+}
+
 TEST_F(DiskStoreTest, PartialDiscardsOnFullDiskLeaveRoomForSealsAndOverwrites) {
   fill_disk();
   const auto merge_block = [&](const ChunkKey& key, std::uint16_t block, SpacePolicy policy) {

@@ -29,7 +29,10 @@ std::vector<proto::BlockFinding> collect_findings(const ClusterState& state,
       joined.set_volume_name(
           volume->second.name() +
           (volume->second.has_trash() && !volume->second.trash().is_hidden() ? " (trashed)" : ""));
-      joined.add_server_ids(server_id);
+      // A report of an undecided write names the servers with the damaged copy.
+      if (std::ranges::count(joined.server_ids(), server_id) == 0) {
+        joined.add_server_ids(server_id);
+      }
     }
   }
   std::vector<proto::BlockFinding> findings;

@@ -131,6 +131,11 @@ class RemoteStore final : public DiskStore {
     submit_operation(&DiskStore::invalidate_block, std::move(callback), key, layer_id, block_index,
                      version);
   }
+  void revert_block(const ChunkKey& key, std::uint32_t block_index, Version version,
+                    ChunkFragment replacement, Callback<void> callback) override {
+    submit_operation(&DiskStore::revert_block, std::move(callback), key, block_index, version,
+                     std::move(replacement));
+  }
   void fold_chunk(const ChunkKey& key, LayerMap layer_map, Callback<void> callback) override {
     submit_operation(&DiskStore::fold_chunk, std::move(callback), key, std::move(layer_map));
   }

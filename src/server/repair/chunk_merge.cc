@@ -122,7 +122,10 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     const ServerId member_id = unasked_ids_.back();
     unasked_ids_.pop_back();
     if (member_id == request_.source_id || context_.peers.is_unreachable(member_id)) {
-      has_absent_member_ |= member_id != request_.source_id;
+      if (member_id != request_.source_id) {
+        has_absent_member_ = true;
+        has_lost_member_ |= context_.peers.is_given_up(member_id);
+      }
       fetch_further_copies();
       return;
     }
@@ -137,6 +140,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     } else if (versions.error().code == ErrorCode::kRecovering ||
                versions.error().code == ErrorCode::kIoError) {
       has_absent_member_ = true;
+      has_lost_member_ |= versions.error().code == ErrorCode::kRecovering;
     } else {
       finish_merge(forward_error(versions));
     }
@@ -147,12 +151,16 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
 
   /// Whether the block may be acknowledged or sealed. Any other would be sealed with one copy, so
   /// that one lost disk made it unreadable. The attached client's own failed writes are such
-  /// blocks.
+  /// blocks. A copy that may lack an acknowledged write waits for an absent member in any case,
+  /// unless that is lost.
   [[nodiscard]] bool may_omit_data(LayerId layer_id, BlockIndex index) const {
     const Version version = source_image_.get_layer(layer_id)[index].version;
-    return version <= source_seal_ || context_.may_lack_acknowledged_write(request_.key) ||
-           (has_absent_member_ &&
-            version.generation < context_.view.get_issued_generation(request_.key.volume_id)) ||
+    const bool may_absent_member_hold =
+        context_.may_lack_acknowledged_write(request_.key)
+            ? has_lost_member_ || is_mutated("r10_unverified_omits_single_copy")
+            : has_absent_member_ &&
+                  version.generation < context_.view.get_issued_generation(request_.key.volume_id);
+    return version <= source_seal_ || may_absent_member_hold ||
            std::ranges::any_of(further_copies_, [&](const ChunkImage& image) {
              const BlockTable::Block& block = image.get_layer(layer_id)[index];
              return block.version == version && block.content == BlockContent::kOmittedData;
@@ -249,8 +257,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   }
 
   /// Stores lost blocks as unknown. Otherwise one of them would keep a new replica from ever being
-  /// synchronized, and so stop every later rebuild of the partition. The merge goes without a write
-  /// that an operator has given up, which the next seal outranks.
+  /// synchronized, and so stop every later rebuild of the partition.
   void plan_unknown_blocks() {
     if (is_incomplete_) {
       return;
@@ -263,12 +270,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
         const Verdict verdict = classify_unknown_block(write);
         if (verdict == Verdict::kLost) {
           step.blocks.push_back(index);
-        } else if (context_.undecided_writes.is_given_up(request_.key, request_.source_id, write) ||
-                   (verdict == Verdict::kUndecided && is_mutated("r10_skip_undecided_write"))) {
-          undecided_writes.push_back(write);
-          // The source's seal would come with its unknown block.
-          plan_.adopts_seal = false;
-        } else {
+        } else if (verdict != Verdict::kUndecided || !is_mutated("r10_skip_undecided_write")) {
           is_incomplete_ = true;
           if (verdict == Verdict::kUndecided) {
             undecided_writes.push_back(write);
@@ -408,6 +410,8 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   /// The same for kUseReserveOrOmitData, and whether one is unreachable or has no usable copy.
   std::vector<ChunkImage> further_copies_;
   bool has_absent_member_ = false;
+  /// An absent member has no usable copy, or an operator has given it up.
+  bool has_lost_member_ = false;
   Version source_seal_;
   bool has_source_lost_slots_ = false;
   /// The source cannot supply a block that this server may need.

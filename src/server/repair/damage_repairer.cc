@@ -53,19 +53,22 @@ void DamageRepairer::repair_chunk(const ChunkKey& key, Task done) {
 }
 
 void DamageRepairer::accept_loss(const ChunkKey& key) {
-  if (context_.undecided_writes.accept_loss(key, context_.loop.get_time())) {
-    spdlog::warn("an operator gave up the damaged writes of volume_id={} chunk_index={}",
-                 key.volume_id, key.chunk_index);
-    repair_chunk(key, [] {});
-  }
   const auto entry = chunks_.find(key);
-  if (entry != chunks_.end() && entry->second.loss && !entry->second.unrepairable_ranges.empty()) {
+  if (entry == chunks_.end()) {
+    return;
+  }
+  DamagedChunk& chunk = entry->second;
+  if (!chunk.loss) {
+    chunk.should_revert = chunk.reversion == nullptr;
+  } else if (chunk.unrepairable_ranges.empty()) {
+    return;
+  } else {
     spdlog::warn("an operator accepted the lost slots of volume_id={} chunk_index={}",
                  key.volume_id, key.chunk_index);
-    entry->second.loss->is_accepted = true;
-    entry->second.retry_delay = {};
-    repair_chunk(key, [] {});
+    chunk.loss->is_accepted = true;
   }
+  chunk.retry_delay = {};
+  repair_chunk(key, [] {});
 }
 
 std::uint64_t DamageRepairer::count_unknown_blocks(const ChunkKey& key) const {
@@ -78,7 +81,12 @@ BlockFindings DamageRepairer::list_findings() const {
   for (const ChunkKey& key : context_.undecided_writes.list_chunks()) {
     for (const BlockRange range :
          context_.undecided_writes.list_ranges(key, context_.loop.get_time())) {
+      const std::size_t previous_count = findings.size();
       add_finding(findings, proto::BlockFinding::UNDECIDED_WRITE, key, range);
+      if (findings.size() > previous_count) {
+        const MemberList source_ids = context_.undecided_writes.list_sources(key);
+        findings.back().mutable_server_ids()->Add(source_ids.begin(), source_ids.end());
+      }
     }
   }
   for (const auto& [key, chunk] : chunks_) {
@@ -202,11 +210,11 @@ void DamageRepairer::restore_slots(const ChunkKey& key, ChunkInspection inspecti
   DamagedChunk& chunk = chunks_.at(key);
   if (!chunk.loss || chunk.loss->slots != inspection.lost_slots ||
       chunk.loss->missing_digest != inspection.missing_digest) {
-    chunk.loss = {inspection.lost_slots, inspection.missing_digest, get_map_incarnation()};
+    chunk.loss = {inspection.lost_slots, inspection.missing_digest, context_.get_map_incarnation()};
     chunk.unrepairable_ranges.clear();
   }
   // A lost write may still be on its way to the other members, unless its epoch has ended.
-  const bool is_fenced = get_map_incarnation() > chunk.loss->incarnation;
+  const bool is_fenced = context_.get_map_incarnation() > chunk.loss->incarnation;
   const auto fallback = chunk.loss->is_accepted ? kSurvivingEntries : kEveryMember;
   chunk.restoration = std::make_unique<SlotRestoration>(
       context_, key, std::move(inspection), is_fenced ? fallback : kNone,
@@ -227,7 +235,7 @@ void DamageRepairer::handle_restoration(const ChunkKey& key, SlotRestoration::Ou
     chunk.unrepairable_ranges = list_slot_ranges(chunk.loss->slots);
   }
   if ((outcome == kNeedsIncarnation || chunk.loss->is_accepted) &&
-      get_map_incarnation() == chunk.loss->incarnation) {
+      context_.get_map_incarnation() == chunk.loss->incarnation) {
     context_.request_incarnation();
   }
   finish_attempt(key, false);
@@ -288,12 +296,32 @@ void DamageRepairer::check_unknown_blocks(const ChunkKey& key, bool has_every_me
     if (layers && has_every_member_answered) {
       chunk.unrepairable_ranges = ranges;
     }
+    if (!ranges.empty() && (chunk.should_revert || chunk.reversion)) {
+      revert_writes(key, *layers);
+      return;
+    }
+    chunk.should_revert = false;
     finish_attempt(key, layers && ranges.empty() && !store->has_dropped_writes(key) &&
                             !context_.undecided_writes.contains(key));
   };
   if (DiskStore* store = find_store(key)) {
     store->read_layers(key, context_.lifetime.guard(handle_layers));
   }
+}
+
+void DamageRepairer::revert_writes(const ChunkKey& key,
+                                   const std::vector<ChunkFragment>& own_layers) {
+  DamagedChunk& chunk = chunks_.at(key);
+  if (std::exchange(chunk.should_revert, false)) {
+    chunk.reversion = std::make_unique<WriteReversion>(context_, key, own_layers);
+  }
+  chunk.reversion->run_attempt(own_layers.front().seal, [this, key](const Result<void>& result) {
+    if (result) {
+      chunks_.at(key).reversion.reset();
+      chunks_.at(key).retry_delay = {};
+    }
+    finish_attempt(key, false);
+  });
 }
 
 void DamageRepairer::finish_attempt(const ChunkKey& key, bool is_intact) {
@@ -329,12 +357,6 @@ DiskStore* DamageRepairer::find_store(const ChunkKey& key) {
     return nullptr;
   }
   return &context_.get_store(partition_id);
-}
-
-Incarnation DamageRepairer::get_map_incarnation() const {
-  const auto& servers = context_.view.get_map().servers;
-  const auto entry = servers.find(context_.options.server_id);
-  return entry == servers.end() ? 0 : entry->second.incarnation;
 }
 
 }  // namespace kobalt

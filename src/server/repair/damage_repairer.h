@@ -12,6 +12,7 @@
 #include "server/repair/block_findings.h"
 #include "server/repair/chunk_merge.h"
 #include "server/repair/slot_restoration.h"
+#include "server/repair/write_reversion.h"
 
 namespace kobalt {
 
@@ -55,6 +56,9 @@ class DamageRepairer {
     std::vector<Task> attempt_tasks;
     std::optional<Loss> loss;
     std::unique_ptr<SlotRestoration> restoration;
+    /// An operator has given up the damaged writes, and the next attempt creates `reversion`.
+    bool should_revert = false;
+    std::unique_ptr<WriteReversion> reversion;
     std::uint64_t unknown_block_count = 0;
     /// What the last attempt that reached every member could not repair.
     std::vector<BlockRange> unrepairable_ranges;
@@ -75,11 +79,11 @@ class DamageRepairer {
   void resolve_dropped_writes(const ChunkKey& key, const SourceErrors& errors,
                               bool are_members_unchanged);
   void check_unknown_blocks(const ChunkKey& key, bool has_every_member_answered);
+  void revert_writes(const ChunkKey& key, const std::vector<ChunkFragment>& own_layers);
   void finish_attempt(const ChunkKey& key, bool is_intact);
 
   /// Returns null, and finishes the attempt, if the server no longer serves the chunk.
   DiskStore* find_store(const ChunkKey& key);
-  [[nodiscard]] Incarnation get_map_incarnation() const;
 
   const ReplicaContext& context_;
   absl::btree_map<ChunkKey, DamagedChunk> chunks_;

@@ -103,4 +103,13 @@ RestorationPlan plan_restoration_from_members(const ChunkInspection& own,
   return plan;
 }
 
+const ChunkImage& select_replacement(std::span<const ChunkImage> members, Version own_seal,
+                                     LayerId layer_id, BlockIndex index) {
+  return *std::ranges::max_element(members, {}, [&](const ChunkImage& member) {
+    const BlockTable::Block& block = member.get_layer(layer_id)[index];
+    return std::pair(block.content != BlockContent::kUnknown,
+                     rank_entry(block, member.get_seal(), own_seal));
+  });
+}
+
 }  // namespace kobalt

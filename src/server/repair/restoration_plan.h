@@ -33,4 +33,9 @@ RestorationPlan plan_restoration_from_members(const ChunkInspection& own,
                                               std::span<const ChunkVersions> members,
                                               const LayerMap& layer_map);
 
+/// Returns the member whose block replaces one that this server gives up: as above, but an intact
+/// or absent block comes first, since two unknown copies would destroy it.
+const ChunkImage& select_replacement(std::span<const ChunkImage> members, Version own_seal,
+                                     LayerId layer_id, BlockIndex index);
+
 }  // namespace kobalt

@@ -16,8 +16,8 @@ void UndecidedWrites::record_writes(const ChunkKey& key, ServerId source_id,
   auto& sources = chunks_[key];
   const Writes previous = std::exchange(sources[source_id], {});
   for (const DamagedWrite& write : writes) {
-    const Decision* decision = find_value(previous, write);
-    sources[source_id][write] = decision != nullptr ? *decision : Decision{now + kReportDelay};
+    const TimePoint* report_time = find_value(previous, write);
+    sources[source_id][write] = report_time != nullptr ? *report_time : now + kReportDelay;
   }
   if (writes.empty()) {
     sources.erase(source_id);
@@ -42,24 +42,12 @@ void UndecidedWrites::retain_sources(const ChunkKey& key, const MemberList& memb
   check_invariants(key);
 }
 
-bool UndecidedWrites::accept_loss(const ChunkKey& key, TimePoint now) {
-  if (list_ranges(key, now).empty()) {
-    return false;
+MemberList UndecidedWrites::list_sources(const ChunkKey& key) const {
+  MemberList source_ids;
+  for (const auto& [source_id, writes] : chunks_.at(key)) {
+    source_ids.push_back(source_id);
   }
-  for (auto& [source_id, writes] : chunks_.at(key)) {
-    for (auto& [write, decision] : writes) {
-      decision.is_given_up |= decision.report_time <= now;
-    }
-  }
-  return true;
-}
-
-bool UndecidedWrites::is_given_up(const ChunkKey& key, ServerId source_id,
-                                  const DamagedWrite& write) const {
-  const auto* sources = find_value(chunks_, key);
-  const Writes* writes = sources != nullptr ? find_value(*sources, source_id) : nullptr;
-  const Decision* decision = writes != nullptr ? find_value(*writes, write) : nullptr;
-  return decision != nullptr && decision->is_given_up;
+  return source_ids;
 }
 
 std::vector<ChunkKey> UndecidedWrites::list_chunks() const {
@@ -77,8 +65,8 @@ std::vector<BlockRange> UndecidedWrites::list_ranges(const ChunkKey& key, TimePo
   }
   std::bitset<kBlocksPerChunk> blocks;
   for (const auto& [source_id, writes] : chunks_.at(key)) {
-    for (const auto& [write, decision] : writes) {
-      if (!decision.is_given_up && decision.report_time <= now) {
+    for (const auto& [write, report_time] : writes) {
+      if (report_time <= now) {
         blocks.set(write.block_index);
       }
     }

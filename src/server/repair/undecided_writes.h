@@ -33,22 +33,17 @@ class UndecidedWrites {
                      const std::vector<DamagedWrite>& writes, TimePoint now);
   /// Forgets the chunk's writes at every server outside `member_ids`.
   void retain_sources(const ChunkKey& key, const MemberList& member_ids);
-  /// Gives up the writes that list_ranges reports at `now`. Returns whether there was one.
-  bool accept_loss(const ChunkKey& key, TimePoint now);
 
-  [[nodiscard]] bool is_given_up(const ChunkKey& key, ServerId source_id,
-                                 const DamagedWrite& write) const;
   [[nodiscard]] bool contains(const ChunkKey& key) const { return chunks_.contains(key); }
   [[nodiscard]] std::vector<ChunkKey> list_chunks() const;
-  /// Returns the chunk's blocks that have waited for kReportDelay and are not given up.
+  /// Returns the members that have the writes of a chunk of list_chunks.
+  [[nodiscard]] MemberList list_sources(const ChunkKey& key) const;
+  /// Returns the chunk's blocks that have waited for kReportDelay.
   [[nodiscard]] std::vector<BlockRange> list_ranges(const ChunkKey& key, TimePoint now) const;
 
  private:
-  struct Decision {
-    TimePoint report_time;
-    bool is_given_up = false;
-  };
-  using Writes = absl::btree_map<DamagedWrite, Decision>;
+  /// The time from which each is reported.
+  using Writes = absl::btree_map<DamagedWrite, TimePoint>;
 
   void check_invariants(const ChunkKey& key) const;
 

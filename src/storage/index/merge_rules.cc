@@ -135,7 +135,8 @@ Result<void> plan_merge(ChunkView& view, const ChunkFragment& fragment, BlockRan
     const IndexEntry incoming = make_entry(
         fragment, incoming_block, options.omits_new_data && stored.kind != EntryKind::kData);
     if (!slots[block / kBlocksPerSlot] ||
-        !is_replacement(view, {stored, stored_seal}, {incoming, options.adopted_seal})) {
+        (block != options.reverted_block &&
+         !is_replacement(view, {stored, stored_seal}, {incoming, options.adopted_seal}))) {
       has_block |= stored.kind != EntryKind::kAbsent || stored.is_unresolved != 0;
       continue;
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/result.h"
 #include "storage/index/chunk_view.h"
 #include "storage/index/layer_change.h"
@@ -28,6 +30,8 @@ struct MergeOptions {
   PageAccess page_access = PageAccess::kLoad;
   /// If set, a data block is stored as unknown unless it replaces a data block.
   bool omits_new_data = false;
+  /// This block is replaced whatever its version.
+  std::optional<std::uint32_t> reverted_block;
 };
 
 /// Rule R1 for the blocks of `range`. Fails with kConflict if the fragment omits data that is

@@ -186,6 +186,32 @@ void ChunkWriter::invalidate_block(const ChunkKey& key, LayerId layer_id, std::u
   submit_mutation({key, {estimate_log_bytes(1)}}, 0, range, apply, std::move(callback));
 }
 
+void ChunkWriter::revert_block(const ChunkKey& key, std::uint32_t block_index, Version version,
+                               ChunkFragment replacement, Callback<void> callback) {
+  KOBALT_CHECK(block_index < kBlocksPerChunk && replacement.data.empty());
+  const auto apply = [=, this](ChunkView& view, ChunkAttributes& attributes,
+                               std::span<const ChunkFragment> fragments) -> Result<void> {
+    if (view.is_damaged()) {
+      return make_damage_error(*view.get_chunk());
+    }
+    const ChunkFragment& fragment = fragments.front();
+    const IndexEntry stored =
+        LayerCursor(view, view.find_layer(fragment.layer_id)).find_block(block_index);
+    if (!view.is_complete() || stored.get_version() != version ||
+        stored.kind != EntryKind::kUnknown) {
+      return {};
+    }
+    return plan_merge(view, fragment, kWholeChunk, {.reverted_block = block_index}, change_)
+        .map([&] {
+          if (view.is_complete()) {
+            store_change(view, attributes, change_, {});
+            context_.pipeline.mark_changed(attributes.key, kWholeChunk);
+          }
+        });
+  };
+  submit_layers(0, key, {std::move(replacement)}, apply, std::move(callback));
+}
+
 void ChunkWriter::resolve_dropped_writes(const ChunkKey& key, LayerMap layer_map,
                                          bool is_unconditional, Callback<void> callback) {
   const auto apply = [=, this, layer_map = std::move(layer_map)](

@@ -26,6 +26,8 @@ class ChunkWriter {
                      std::vector<ChunkFragment> layers, Callback<void> callback);
   void invalidate_block(const ChunkKey& key, LayerId layer_id, std::uint32_t block_index,
                         Version version, Callback<void> callback);
+  void revert_block(const ChunkKey& key, std::uint32_t block_index, Version version,
+                    ChunkFragment replacement, Callback<void> callback);
   void resolve_dropped_writes(const ChunkKey& key, LayerMap layer_map, bool is_unconditional,
                               Callback<void> callback);
 
