@@ -63,3 +63,7 @@ the recorded stop let another machine write. `test_new_leader_allows_no_takeover
 
 The opener is now also identified by its hardware id, since two machines can use one address in turn. `refuse_takeover_of_reopened_disks` has the mutation
 `identity_new_leader_trusts_stop`. Until an upgrade is finalized, the recorded stop still suffices, because a stopped cluster of an earlier release has nothing else.
+
+A resumed process (rule R15) keeps the incarnation of the one that reported its disks closed. Its retraction cleared that report, but a copy that arrived afterwards
+counted again, and the resumed process's heartbeats had erased the opener. A report now counts only from `min_stop_incarnation` on, like the stop itself.
+This was found by reading, and shown in `RegistrationTest`.

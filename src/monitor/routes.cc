@@ -112,22 +112,24 @@ void handle_registration(Leader& leader, proto::RegisterServerRequest request,
 }
 
 void handle_stop(Leader& leader, proto::StopServerRequest request, Responder responder) {
+  // Rule R15. A registration that is in the log has consumed the stop, and blocks other changes.
+  const proto::ServerRecord* pending =
+      leader.get_pipeline().find_pending_record(request.server_id());
+  const bool is_consumed =
+      pending != nullptr && pending->min_stop_incarnation() > request.incarnation();
   if (request.is_retraction()) {
-    // Rule R15. A registration that is in the log has consumed the stop, and blocks other changes.
-    const proto::ServerRecord* pending =
-        leader.get_pipeline().find_pending_record(request.server_id());
     if (leader.get_quorum().get_outage().empty()) {
       responder.send_error({ErrorCode::kConflict, "the monitors can register the server"});
       return;
     }
     leader.get_tracker().record_release(request.server_id(), 0);
-    if (pending != nullptr && pending->min_stop_incarnation() > request.incarnation()) {
+    if (is_consumed) {
       responder.send_reply(proto::Empty());
       return;
     }
   }
   // The request may wait behind a commit that needs this server's vote, and so its next process.
-  if (request.are_disks_released()) {
+  if (request.are_disks_released() && !is_consumed) {
     leader.get_tracker().record_release(request.server_id(), request.incarnation());
   }
   RequestRouter::submit_request(

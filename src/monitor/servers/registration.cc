@@ -101,10 +101,13 @@ bool may_other_machine_write(const ClusterState& state, const ServerTracker& tra
                              const proto::GetRegistrationRequest& request) {
   const auto server_id = static_cast<ServerId>(request.server_id());
   const ServerView& view = tracker.get_view(server_id);
+  const proto::ServerRecord& record = state.get_servers().at(server_id);
+  // A report that a later process has retracted may still arrive (rule R15).
   const bool is_released =
       state.is_enabled(Feature::kAwaitedMembers) && !is_mutated("identity_new_leader_trusts_stop")
-          ? view.released_incarnation == state.get_map().servers.at(server_id).incarnation
-          : state.get_servers().at(server_id).is_stopped_cleanly();
+          ? view.released_incarnation == state.get_map().servers.at(server_id).incarnation &&
+                view.released_incarnation >= record.min_stop_incarnation()
+          : record.is_stopped_cleanly();
   return !is_released || (!view.opener_address.empty() &&
                           !is_same_opener(view.opener_address, get_opener_name(request)));
 }

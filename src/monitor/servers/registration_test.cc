@@ -61,6 +61,31 @@ TEST_F(RegistrationTest, RestartAfterCompletedTakeoverDoesNotDelayTheNextTakeove
   EXPECT_FALSE(try_start_machine("third:7400"));
 }
 
+TEST_F(RegistrationTest, LateReportOfClosedDisksAllowsNoTakeoverOfAResumedServer) {
+  commit_edit([](ChangeDraft& draft) {
+    draft.set_version(kCurrentVersion);
+    return Result<void>();
+  });
+  const auto may_other_machine_write = [&] {
+    proto::GetRegistrationRequest request;
+    request.set_server_id(1);
+    request.set_address("second:7400");
+    return commit_edit(
+               [&](ChangeDraft& draft) { return get_registration(draft, tracker, request); })
+        ->may_other_machine_write();
+  };
+  tracker.record_release(1, 1);
+  ASSERT_FALSE(may_other_machine_write());
+  proto::StopServerRequest retraction;
+  retraction.set_server_id(1);
+  retraction.set_incarnation(1);
+  retraction.set_is_retraction(true);
+  ASSERT_TRUE(
+      commit_edit([&](ChangeDraft& draft) { return stop_server(draft, tracker, retraction); }));
+  tracker.record_release(1, 1);
+  EXPECT_TRUE(may_other_machine_write());
+}
+
 TEST_F(RegistrationTest, RefusesDiskBehindHighestHeartbeat) {
   report_position(9);
   report_position(8);
