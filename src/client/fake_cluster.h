@@ -113,7 +113,6 @@ class FakeServer {
   /// Fails the reads and writes of this volume.
   std::optional<VolumeId> unavailable_volume_id;
   bool corrupts_transfers = false;
-  bool sends_clock = true;
 
   absl::btree_map<MethodId, std::size_t> request_counts;
   absl::btree_set<PartitionId> hints;
@@ -165,10 +164,7 @@ class FakeServer {
         delay, lifetime_.guard([this, position = DiskPosition{1, 0, log_position}, result,
                                 responder = std::move(responder)]() mutable {
           responder.send_reply(
-              Message{encode_block_reply(
-                          position, result,
-                          sends_clock ? std::optional(process.loop.get_time()) : std::nullopt),
-                      result.data});
+              Message{encode_block_reply(position, result, process.loop.get_time()), result.data});
         }));
   }
 

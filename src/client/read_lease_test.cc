@@ -76,17 +76,6 @@ TEST_F(ReadLeaseTest, LeaseEndsByTheServersClockIfTheClientsHasStopped) {
   EXPECT_EQ(count_read_requests("b"), 1);
 }
 
-TEST_F(ReadLeaseTest, ReplyWithoutAClockNeedsAQuorum) {
-  warm_chunk();
-  EXPECT_EQ(count_read_requests("."), 1);
-  for (const auto& [server_id, server] : servers) {
-    server->sends_clock = false;
-  }
-  for (int index = 0; index < 5; ++index) {
-    EXPECT_EQ(count_read_requests("."), 2);
-  }
-}
-
 TEST_F(ReadLeaseTest, ChecksChunkThatAlwaysHasWritesInFlight) {
   servers[1]->disk_latency = servers[2]->disk_latency = servers[3]->disk_latency = 500us;
   std::function<void(const Result<void>&)> write_again = [&](const Result<void>&) {

@@ -137,8 +137,7 @@ void add_gateway_routes(RequestRouter& router) {
                          responder.send_reply(proto::Empty());
                        });
   router.route_query(kListGateways, [](Leader& leader, const proto::Empty&) {
-    return build_gateway_list(leader.get_state(), leader.get_gateways(), leader.get_leases(),
-                              leader.get_time());
+    return build_gateway_list(leader.get_state(), leader.get_gateways());
   });
 }
 

@@ -213,9 +213,8 @@ void OperationDriver::handle_digest(PoolHandle<T> handle, RequestTag tag,
     return;
   }
   OperationDriver& driver = operation->driver;
-  // A server of release 0.1.0 refuses every digest request of a snapshot as fenced.
   if (reply ? driver.attachment_.is_superseded_by(reply->highest_generation())
-            : reply.error().code == ErrorCode::kFenced && !driver.attachment_.is_read_only()) {
+            : reply.error().code == ErrorCode::kFenced) {
     driver.listener_.fence_attachment();
     return;
   }

@@ -54,8 +54,7 @@ void ClusterModel::update_sites() {
 
 void ClusterModel::record_success(ServerHealth& health, const RequestRecord& request,
                                   Duration server_time, TimePoint now) {
-  // A server of release 0.1.0 reports no time, so its disks' queues would pass for the network's.
-  const bool is_window_sample = request.is_large() && server_time > Duration::zero();
+  const bool is_window_sample = request.is_large();
   CongestionWindow& server_window = health.get_window(request.direction);
   CongestionWindow& link_window = link_windows_[request.direction];
   // A delay that the smallest window does not remove may be that of a longer route.

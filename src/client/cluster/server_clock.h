@@ -10,26 +10,20 @@ namespace kobalt {
 /// Measures time by one server's clock, which keeps running while the client's machine is paused.
 class ServerClock {
  public:
-  /// `reading` was taken by the server before `now`. A server of release 0.1.0 sends none.
-  void record_reading(Incarnation incarnation, std::optional<TimePoint> reading, TimePoint now) {
-    is_unreported_ = !reading;
-    if (!reading) {
-      return;
-    }
+  /// `reading` was taken by the server before `now`.
+  void record_reading(Incarnation incarnation, TimePoint reading, TimePoint now) {
     if (!latest_ || incarnation != incarnation_) {
       incarnation_ = incarnation;
       is_local_ = false;
       previous_.reset();
-      latest_ = {*reading, now};
+      latest_ = {reading, now};
     } else if (now - latest_->receive_time >= kSampleInterval) {
       previous_ = latest_;
-      latest_ = {*reading, now};
+      latest_ = {reading, now};
     }
-    is_local_ = is_local_ || std::chrono::abs(*reading - now) <= kMaxLocalOffset;
+    is_local_ = is_local_ || std::chrono::abs(reading - now) <= kMaxLocalOffset;
   }
 
-  /// Whether the server's last reply had no reading.
-  [[nodiscard]] bool is_unreported() const { return is_unreported_; }
   /// Whether a reading has matched the client's clock. The server then runs on the client's
   /// machine, and its clock stops together with the client's.
   [[nodiscard]] bool is_local() const { return is_local_; }
@@ -57,7 +51,6 @@ class ServerClock {
   };
 
   Incarnation incarnation_ = 0;
-  bool is_unreported_ = false;
   bool is_local_ = false;
   std::optional<Sample> previous_;
   std::optional<Sample> latest_;

@@ -145,7 +145,9 @@ void ServerConnection::handle_block_reply(PendingRequest& request, Result<Messag
   Result<BlockReply> reply = std::move(message).and_then(decode_block_reply);
   if (reply) {
     cluster_.record_success(health_, request.record, server_time, now);
-    health_.get_clock().record_reading(reply->position.incarnation, reply->server_clock, now);
+    if (reply->server_clock) {
+      health_.get_clock().record_reading(reply->position.incarnation, *reply->server_clock, now);
+    }
     if (request.record.direction == Direction::kWrite) {
       record_position(reply->position);
     }

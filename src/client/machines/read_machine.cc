@@ -507,15 +507,12 @@ MemberMask ReadMachine::select_independent_clocks() const {
   if (chunks_.attachment.is_read_only()) {
     return replica_set.get_all_members();
   }
-  MemberMask reported;
   MemberMask remote;
   replica_set.visit_members(replica_set.get_all_members(), [&](std::size_t index, ServerId id) {
-    const ServerClock& clock = chunks_.cluster.get_health(id).get_clock();
-    reported[index] = !clock.is_unreported();
-    remote[index] = !clock.is_local();
+    remote[index] = !chunks_.cluster.get_health(id).get_clock().is_local();
   });
   // Unless the other machines have a quorum, no later holder writes while this one is paused.
-  return replica_set.has_quorum(remote) ? reported & remote : reported;
+  return replica_set.has_quorum(remote) ? remote : replica_set.get_all_members();
 }
 
 bool ReadMachine::had_lease_at_server(std::size_t member_index,

@@ -72,7 +72,7 @@ Result<void> validate_attach(const ChangeDraft& draft, const proto::VolumeRecord
 bool must_defer(const proto::VolumeRecord& volume, LeaseTable& leases,
                 const proto::AttachVolumeRequest& request, TimePoint now) {
   return request.mode() == proto::ATTACH_HANDOVER && volume.is_attached() &&
-         volume.holder() != request.holder() && !can_take_over(volume, leases, now);
+         volume.holder() != request.holder() && !leases.is_holder_silent(volume, now);
 }
 
 /// Fences the present attachment. `has_holder_ended` if that can submit no further write.

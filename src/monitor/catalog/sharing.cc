@@ -35,7 +35,6 @@ Result<void> add_member(const ChangeDraft& draft, proto::VolumeRecord& volume,
     }
   }
   volume.set_standby(name);
-  volume.set_sharing_revision(volume.settings_revision() + 1);
   begin_export_session(draft, volume, name, 0);
   return {};
 }
@@ -122,13 +121,6 @@ Result<void> validate_handover(const proto::VolumeRecord& volume,
                       volume.name(), volume.generation(), request.known_generation());
   }
   return {};
-}
-
-bool can_take_over(const proto::VolumeRecord& volume, LeaseTable& leases, TimePoint now) {
-  // A holder of release 0.1.0, which has no lock id, would regard the takeover as permanent unless
-  // it has heard of the standby.
-  return (volume.lock_id() != 0 || volume.applied_revision() >= volume.sharing_revision()) &&
-         leases.is_holder_silent(volume, now);
 }
 
 void assign_holder(const ChangeDraft& draft, proto::VolumeRecord& volume,

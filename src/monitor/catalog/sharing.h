@@ -20,9 +20,6 @@ Result<proto::VolumeInfo> leave_volume(ChangeDraft& draft, const proto::SharingR
 Result<void> validate_handover(const proto::VolumeRecord& volume,
                                const proto::AttachVolumeRequest& request);
 
-/// Returns whether the standby may attach without the cooperation of the attached holder.
-bool can_take_over(const proto::VolumeRecord& volume, LeaseTable& leases, TimePoint now);
-
 /// Makes the sender of `request`, which is being granted, the holder.
 void assign_holder(const ChangeDraft& draft, proto::VolumeRecord& volume,
                    const proto::AttachVolumeRequest& request);

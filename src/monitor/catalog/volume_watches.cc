@@ -48,7 +48,7 @@ void VolumeWatches::finish_watch(std::list<Watch>::iterator watch) {
   if (const proto::VolumeRecord* volume = find_volume(*watch)) {
     proto::WatchVolumeReply reply;
     *reply.mutable_volume() = describe_volume(*volume);
-    reply.set_can_take_over(can_take_over(*volume, leases_, loop_.get_time()));
+    reply.set_can_take_over(leases_.is_holder_silent(*volume, loop_.get_time()));
     watch->responder.send_reply(reply);
   } else {
     watch->responder.send_error({ErrorCode::kNotFound, "the volume was deleted"});

@@ -6,17 +6,15 @@
 
 namespace kobalt {
 
-proto::GatewayList build_gateway_list(const ClusterState& state, const GatewayTable& table,
-                                      LeaseTable& leases, TimePoint now) {
+proto::GatewayList build_gateway_list(const ClusterState& state, const GatewayTable& table) {
   std::map<std::string, proto::GatewayInfo> gateways;
   for (const proto::GatewayInfo& gateway : table.list_gateways()) {
     gateways.emplace(gateway.name(), gateway);
   }
-  const auto count_volume = [&](const std::string& name) -> proto::GatewayInfo& {
+  const auto count_volume = [&](const std::string& name) {
     proto::GatewayInfo& gateway = gateways[name];
     gateway.set_name(name);
     gateway.set_volume_count(gateway.volume_count() + 1);
-    return gateway;
   };
   for (const auto& [volume_id, volume] : state.get_volumes()) {
     if (!volume.standby().empty()) {
@@ -24,12 +22,7 @@ proto::GatewayList build_gateway_list(const ClusterState& state, const GatewayTa
     }
     if (!volume.holder().empty() &&
         (volume.is_shareable() || find_export_session(volume, volume.holder()) != nullptr)) {
-      // A gateway of release 0.1.0 sends no reports, but renews its leases.
-      if (proto::GatewayInfo& holder = count_volume(volume.holder());
-          !holder.is_up() && volume.is_attached() && !leases.is_holder_silent(volume, now)) {
-        holder.set_is_up(true);
-        holder.clear_version();
-      }
+      count_volume(volume.holder());
     }
   }
   for (const auto& [name, keys] : state.get_catalog_totals().attachments.get_keys_by_gateway()) {

@@ -259,7 +259,6 @@ Result<proto::Registration> get_registration(ChangeDraft& draft, ServerTracker& 
         proto::Registration registration;
         if (const ServerEntry* entry = draft.find_entry(request.server_id())) {
           registration.set_incarnation(entry->incarnation);
-          registration.set_may_hold_last_copy(tracker.may_hold_last_copy(request.server_id()));
         }
         registration.set_may_be_lost(may_registration_be_lost(draft, request.server_id()));
         if (record.has_recovered_incarnation() ||

@@ -24,6 +24,10 @@ class RegistrationTest : public MonitorFixture {
     return request;
   }
 
+  [[nodiscard]] bool may_hold_last_copy() const {
+    return !tracker.are_other_replicas_at_least(1, 0, CopyState::kComplete);
+  }
+
   [[nodiscard]] LogPosition get_saved_position() const {
     return load_state(log_content)->get_servers().at(1).disks(0).log_position();
   }
@@ -62,10 +66,7 @@ TEST_F(RegistrationTest, RestartAfterCompletedTakeoverDoesNotDelayTheNextTakeove
 }
 
 TEST_F(RegistrationTest, LateReportOfClosedDisksAllowsNoTakeoverOfAResumedServer) {
-  commit_edit([](ChangeDraft& draft) {
-    draft.set_version(kCurrentVersion);
-    return Result<void>();
-  });
+  commit_edit([](ChangeDraft& draft) { draft.raise_version(kCurrentVersion); });
   const auto may_other_machine_write = [&] {
     proto::GetRegistrationRequest request;
     request.set_server_id(1);
@@ -153,25 +154,24 @@ TEST_F(RegistrationTest, OnlyReinstatementLowersPosition) {
 TEST_F(RegistrationTest, CopyMayBeLastUnlessAllOthersAreComplete) {
   set_row({.replicas = {1, 2, 3}});
   advance_time(options.failure_timeout);
-  EXPECT_FALSE(tracker.may_hold_last_copy(1));
+  EXPECT_FALSE(may_hold_last_copy());
   tracker.record_rollback_check(2);
-  EXPECT_TRUE(tracker.may_hold_last_copy(1));
+  EXPECT_TRUE(may_hold_last_copy());
   report_copy(2, CopyState::kIncomplete);
-  EXPECT_TRUE(tracker.may_hold_last_copy(1));
+  EXPECT_TRUE(may_hold_last_copy());
   report_copy(2, CopyState::kFailed);
-  EXPECT_TRUE(tracker.may_hold_last_copy(1));
+  EXPECT_TRUE(may_hold_last_copy());
   advance_time(options.failure_timeout, {3});
-  EXPECT_TRUE(tracker.may_hold_last_copy(1));
-  EXPECT_FALSE(tracker.may_hold_last_copy(4));
+  EXPECT_TRUE(may_hold_last_copy());
 }
 
 TEST_F(RegistrationTest, OneHeartbeatOfDownServerDoesNotProveAnotherCopy) {
   set_row({.replicas = {1, 2, 3}});
   advance_time(options.failure_timeout, {2});
   report_copy(2, CopyState::kComplete);
-  EXPECT_TRUE(tracker.may_hold_last_copy(1));
+  EXPECT_TRUE(may_hold_last_copy());
   advance_time(options.failure_timeout);
-  EXPECT_FALSE(tracker.may_hold_last_copy(1));
+  EXPECT_FALSE(may_hold_last_copy());
 }
 
 TEST_F(RegistrationTest, WeightFollowsUsableDisks) {

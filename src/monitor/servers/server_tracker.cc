@@ -293,8 +293,7 @@ void ServerTracker::record_heartbeat(proto::HeartbeatRequest request) {
   }
   if (view.liveness == Liveness::kDown) {
     spdlog::info("server {} is up again", request.server_id());
-    // Release 0.1.0 does not answer HeartbeatReply.was_down with a new report.
-    view.is_report_outdated = request.has_disk_heartbeat();
+    view.is_report_outdated = true;
   } else if (request.has_report() && request.report_sequence() > view.report_sequence) {
     view.is_report_outdated = false;
   }
@@ -369,17 +368,6 @@ bool ServerTracker::are_other_replicas_at_least(ServerId server_id, PartitionId 
                   (!view.is_checking_disks && view.contact_time > view.up_time &&
                    get_copy_state(other_id, partition_id) >= state);
          });
-}
-
-bool ServerTracker::may_hold_last_copy(ServerId server_id) const {
-  const std::vector<PartitionRow>& rows = state_.get_map().rows;
-  for (PartitionId partition_id = 0; partition_id < rows.size(); ++partition_id) {
-    if (rows[partition_id].replicas.contains(server_id) &&
-        !are_other_replicas_at_least(server_id, partition_id, CopyState::kComplete)) {
-      return true;
-    }
-  }
-  return false;
 }
 
 bool ServerTracker::has_heard_majority() const {

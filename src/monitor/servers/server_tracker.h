@@ -246,8 +246,6 @@ class ServerTracker {
   /// Returns whether every other replica is running now, and has reported `state` or a better one.
   [[nodiscard]] bool are_other_replicas_at_least(ServerId server_id, PartitionId partition_id,
                                                  CopyState state) const;
-  /// Returns whether the server is a replica of a partition whose other replicas may lack a write.
-  [[nodiscard]] bool may_hold_last_copy(ServerId server_id) const;
   /// Returns whether most of the servers that hold partitions are up.
   [[nodiscard]] bool has_heard_majority() const;
 

@@ -60,7 +60,6 @@ TEST_F(ServerTrackerTest, PartitionStaysFullyReplicatedThroughMove) {
 TEST_F(ServerTrackerTest, FirstReportAfterOutageProvesNoCompleteCopy) {
   advance_time(options.failure_timeout, {1});
   proto::HeartbeatRequest heartbeat = make_heartbeat(1);
-  heartbeat.mutable_disk_heartbeat();
   tracker.record_heartbeat(heartbeat);
   tracker.record_heartbeat(heartbeat);
   EXPECT_EQ(tracker.get_copy_state(1, 0), CopyState::kIncomplete);

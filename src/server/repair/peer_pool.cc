@@ -118,10 +118,6 @@ void PeerPool::submit_call(Call call) {
 }
 
 void PeerPool::record_network_delay(Peer& peer, TimePoint send_time, const Message& reply) {
-  // Release 0.1.0 does not report its own time, which would then count as a queue in the network.
-  if (reply.server_time == Duration::zero()) {
-    return;
-  }
   const Duration delay = std::max(rpc_.loop.get_time() - send_time - reply.server_time, Duration());
   // The base rises slowly, to follow a path that has become longer.
   peer.base_delay = std::min<Duration>(peer.base_delay + 1us, delay);
