@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/messages/forwarding_methods.h"
 #include "simulation/dead_server_operator.h"
 #include "simulation/disk_damage.h"
 #include "simulation/disk_inspector.h"
@@ -436,28 +437,38 @@ void damage_last_copy_of_lost_write(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
-/// A write reaches only the replica with space. One of the full ones loses power, and must not
-/// store the write as unknown, or damage to its only copy would destroy the older block.
+/// A write reaches one replica, and the disks fill. Another replica loses power, and must not store
+/// the write as unknown, or damage to its only copy would destroy the older block.
 void damage_stray_write_beside_full_replica(Scheduler& scheduler) {
   Parameters parameters = generate_waiting_parameters(scheduler, CommitLoss::kWholeCommits);
   use_smallest_disks(parameters, kReplicaCount);
+  // The pending writes exceed the reserve of a disk.
+  parameters.workload.region_count = 1;
+  parameters.workload.region_blocks = 256;
+  parameters.workload.queue_depth = 8;
   Simulation simulation(scheduler, parameters);
-  const auto [holder, restarted, third] = shuffle_replicas(simulation);
-  lose_requests(simulation.cluster.get_servers(), kGetPartitionDigests.id);
-  holder->set_loss_probability(kWriteBlocks, 1);
+  simulation.workload.cover_volumes(OperationKind::kRead);
+  lose_requests(simulation.cluster.get_servers(), kRelayWrite);
+  const auto [holder, restarted, third] = write_to_one_replica(simulation);
+  scheduler.run_for(5s);
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
+  for (ServerNode* server : {holder, restarted, third}) {
+    server->set_loss_probability(kWriteBlocks, 0);
+    server->set_loss_probability(kRelayWrite, 0);
+  }
+  simulation.workload.remove_faults();
   Workload::VolumeSlot& filler = fill_disks(simulation, 1.05);
-  holder->set_loss_probability(kWriteBlocks, 0);
-  enqueue_cover(simulation, OperationKind::kWrite);
-  scheduler.run_for(1s);
   std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
   restarted->lose_power();
-  restarted->start_process();
-  simulation.workload.remove_faults();
-  move_attachment(simulation);
+  simulation.remove_faults();
+  scheduler.run_for(2s);
+  set_separated(simulation, move_attachment(simulation), *third, true);
   enqueue_cover(simulation, OperationKind::kRead);
   scheduler.run_for(10s);
-  require_condition(restarted->find_context()->get_store(0).list_damaged_chunks().empty(),
-                    "the full replica stores no block as unknown");
+  for (const ListedChunk& chunk : restarted->find_context()->get_store(0).list_damaged_chunks()) {
+    require_condition(chunk.key.volume_id == filler.volume_id,
+                      "the full replica stores no stray write as unknown");
+  }
   std::ranges::for_each(simulation.workload.get_clients(), &Node::crash_process);
   damage_guest_data(simulation, *holder);
   simulation.remove_faults();

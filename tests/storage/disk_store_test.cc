@@ -282,10 +282,9 @@ TEST_F(DiskStoreTest, RevertsTheOnlyBlockOfAChunkToAnAbsentOne) {
   for (int open_count = 0; open_count < 2; ++open_count) {
     EXPECT_TRUE(read_fragment(kKey).value().extents.empty());
     EXPECT_TRUE(get_store().list_damaged_chunks().empty());
-    EXPECT_EQ(call_store<std::vector<Digest>>(&DiskStore::get_partition_digests,
-                                              std::vector{get_partition_id(kKey)})
-                  .value(),
-              std::vector<Digest>{0});
+    const auto chunks = call_store<std::vector<std::vector<ChunkSummary>>>(
+        &DiskStore::list_chunks, std::vector{get_partition_id(kKey)});
+    EXPECT_TRUE(chunks.value().front().empty());
     ASSERT_TRUE(open_disk());
   }
 }

@@ -205,6 +205,9 @@ void ChunkWriter::revert_block(const ChunkKey& key, std::uint32_t block_index, V
         .map([&] {
           if (view.is_complete()) {
             store_change(view, attributes, change_, {});
+            if (!view.get_chunk()->has_layers() && attributes.seal == Version{}) {
+              context_.erase_chunk(attributes.key);
+            }
             context_.pipeline.mark_changed(attributes.key, kWholeChunk);
           }
         });
