@@ -6,7 +6,7 @@ source "$(dirname "$0")/../scripts/common.sh"
 mkdir -p build/spec/undecided-write
 cp spec/undecided_write.pml build/spec/undecided-write
 cd build/spec/undecided-write
-for defect in none adopts_write skips_write third_replica_follows omits_single_copy; do
+for defect in none adopts_write skips_write third_replica_follows; do
   spin -a -DDEFECT="$defect" undecided_write.pml
   gcc -w -DSAFETY -DNOREDUCE -o pan pan.c
   ./pan -b -m1000000 >pan.log

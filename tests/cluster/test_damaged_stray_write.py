@@ -68,6 +68,16 @@ def test_old_block_survives_a_damaged_stray_write_and_a_power_cut(start_cluster)
     cluster.check_replicas_identical()
 
 
+def test_accepted_loss_repairs_the_block_without_a_client(start_cluster):
+    cluster, uri = damage_stray_write(start_cluster, has_power_cut=True)
+    wait_for_undecided_write(cluster)
+    cluster.kill_processes("gateway-1")
+    cluster.run_kobalt("damage", "accept-loss", "disk", "--confirm-data-loss")
+    wait_until(lambda: list_findings(cluster) == [], "no range is damaged")
+    cluster.start_processes("gateway-1")
+    assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == OLD_BLOCK
+
+
 def test_block_is_usable_once_it_is_overwritten(start_cluster):
     cluster, uri = damage_stray_write(start_cluster, has_power_cut=True)
     handle = wait_for_export(uri)

@@ -1,7 +1,7 @@
 """Full replicas and full clusters."""
 
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, TIB, TIMEOUT_SECONDS
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, TIB, TIMEOUT_SECONDS, wait_until
 from known_bug import (
     SMALL_CLUSTER,
     check_symptom_absent,
@@ -9,8 +9,11 @@ from known_bug import (
     mark_known_bug,
     poll_until,
     run_process,
+    try_read,
     wait_for_request,
 )
+from test_awaited_members import delete_position_files
+from test_damaged_rebuilds import corrupt_block
 from verified_load import (
     NEW_BLOCK,
     OLD_BLOCK,
@@ -36,6 +39,38 @@ def fill_cluster(cluster):
         if outcome != "ok":
             break
     assert outcome == "ENOSPC"
+
+
+@mark_known_bug("DATA-104", is_strict=False)
+def test_damaged_stray_write_beside_two_full_replicas_loses_no_block(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER | {"disk_size": "64M"})
+    cluster.run_dev("add", "--servers", 1, "--disk-size", "256M")
+    cluster.run_kobalt("server", "drain", 3)
+    cluster.wait_until_replaced("server-3")
+    cluster.wait_until_healthy()
+    uri = cluster.create_and_attach_volume(CHUNK_BYTES)
+    fill_cluster(cluster)
+    cluster.kill_processes("server-1", "server-2")
+    # It exceeds their reserve, and spares the chunk's first block.
+    stray_data = NEW_BLOCK * (CHUNK_BYTES // BLOCK_BYTES - 1)
+    handle = connect_nbd(uri)
+    start_write(handle, BLOCK_BYTES, stray_data)
+    (path,) = cluster.get_disk_paths("server-4")
+
+    def has_stored_write():
+        handle.poll(0)
+        return path.read_bytes().count(NEW_BLOCK) * BLOCK_BYTES >= len(stray_data)
+
+    wait_until(has_stored_write, "server-4 stores the write")
+    cluster.kill_processes("gateway-1")
+    cluster.stop_processes("server-4")
+    delete_position_files(cluster)
+    cluster.try_start_processes()
+    handle = wait_for_export(uri)
+    try_read(handle, 0, TIMEOUT_SECONDS)
+    corrupt_block(cluster, ["server-4"], NEW_BLOCK)
+    outcome = try_read(handle, BLOCK_BYTES, TIMEOUT_SECONDS, len(stray_data))
+    check_symptom_absent(outcome != "EIO", "blocks that were never overwritten are unreadable")
 
 
 @mark_known_bug("HANG-18")
@@ -75,7 +110,7 @@ def test_server_with_two_disks_catches_up_on_a_full_cluster(start_cluster):
     handle = create_written_volume(cluster, size_bytes, written_bytes=shared_bytes)
     cluster.run_kobalt("snapshot", "create", "disk@base")
     cluster.wait_until_healthy()
-    cluster.stop_processes("server-3")
+    cluster.stop_processes("server-4")
 
     def repeat_until_refused(start_request, offsets_in_chunk):
         """Ends at the first offset that fails with ENOSPC in every chunk."""
@@ -95,6 +130,6 @@ def test_server_with_two_disks_catches_up_on_a_full_cluster(start_cluster):
     repeat_until_refused(
         lambda offset: handle.aio_trim(512, offset), range(0, shared_bytes, BLOCK_BYTES)
     )
-    cluster.start_processes("server-3")
+    cluster.start_processes("server-4")
     process = cluster.run_kobalt("wait", "--healthy", "--timeout=30s", check=False)
-    check_symptom_absent(process.returncode == 0, "server-3 does not catch up")
+    check_symptom_absent(process.returncode == 0, "server-4 does not catch up")

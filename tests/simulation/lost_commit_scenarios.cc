@@ -437,8 +437,9 @@ void damage_last_copy_of_lost_write(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
-/// A write reaches one replica, and the disks fill. Another replica loses power, and must not store
-/// the write as unknown, or damage to its only copy would destroy the older block.
+/// A write reaches one replica, and the disks fill. Another replica loses power while the third is
+/// down. It must not store the write as unknown, or damage to its only copy would destroy the older
+/// block.
 void damage_stray_write_beside_full_replica(Scheduler& scheduler) {
   Parameters parameters = generate_waiting_parameters(scheduler, CommitLoss::kWholeCommits);
   use_smallest_disks(parameters, kReplicaCount);
@@ -461,8 +462,9 @@ void damage_stray_write_beside_full_replica(Scheduler& scheduler) {
   std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
   restarted->lose_power();
   simulation.remove_faults();
-  scheduler.run_for(2s);
-  set_separated(simulation, move_attachment(simulation), *third, true);
+  third->crash_process();
+  scheduler.run_for(5s);
+  move_attachment(simulation);
   enqueue_cover(simulation, OperationKind::kRead);
   scheduler.run_for(10s);
   for (const ListedChunk& chunk : restarted->find_context()->get_store(0).list_damaged_chunks()) {

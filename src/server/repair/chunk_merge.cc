@@ -124,7 +124,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     if (member_id == request_.source_id || context_.peers.is_unreachable(member_id)) {
       if (member_id != request_.source_id) {
         has_absent_member_ = true;
-        has_lost_member_ |= context_.peers.is_given_up(member_id);
+        has_awaited_member_ |= !context_.peers.is_given_up(member_id);
       }
       fetch_further_copies();
       return;
@@ -140,7 +140,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     } else if (versions.error().code == ErrorCode::kRecovering ||
                versions.error().code == ErrorCode::kIoError) {
       has_absent_member_ = true;
-      has_lost_member_ |= versions.error().code == ErrorCode::kRecovering;
+      has_awaited_member_ |= versions.error().code != ErrorCode::kRecovering;
     } else {
       finish_merge(forward_error(versions));
     }
@@ -151,16 +151,16 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
 
   /// Whether the block may be acknowledged or sealed. Any other would be sealed with one copy, so
   /// that one lost disk made it unreadable. The attached client's own failed writes are such
-  /// blocks. A copy that may lack an acknowledged write waits for an absent member in any case,
-  /// unless that is lost.
+  /// blocks. A copy that may lack an acknowledged write omits nothing while it awaits a member,
+  /// since it could not vote afterwards either.
   [[nodiscard]] bool may_omit_data(LayerId layer_id, BlockIndex index) const {
     const Version version = source_image_.get_layer(layer_id)[index].version;
-    const bool may_absent_member_hold =
+    const bool may_be_acknowledged =
         context_.may_lack_acknowledged_write(request_.key)
-            ? has_lost_member_ || is_mutated("r10_unverified_omits_single_copy")
+            ? !has_awaited_member_ || is_mutated("r10_omit_while_awaiting_member")
             : has_absent_member_ &&
                   version.generation < context_.view.get_issued_generation(request_.key.volume_id);
-    return version <= source_seal_ || may_absent_member_hold ||
+    return version <= source_seal_ || may_be_acknowledged ||
            std::ranges::any_of(further_copies_, [&](const ChunkImage& image) {
              const BlockTable::Block& block = image.get_layer(layer_id)[index];
              return block.version == version && block.content == BlockContent::kOmittedData;
@@ -410,8 +410,8 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   /// The same for kUseReserveOrOmitData, and whether one is unreachable or has no usable copy.
   std::vector<ChunkImage> further_copies_;
   bool has_absent_member_ = false;
-  /// An absent member has no usable copy, or an operator has given it up.
-  bool has_lost_member_ = false;
+  /// An absent member may return with its copy.
+  bool has_awaited_member_ = false;
   Version source_seal_;
   bool has_source_lost_slots_ = false;
   /// The source cannot supply a block that this server may need.
