@@ -89,7 +89,9 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
             "provisioned_capacity_gb": round(status["provisioned_bytes"] / GIB, 2),
             "total_volumes": status["volume_count"],
             "reserved_percentage": self.configuration.safe_get("reserved_percentage"),
-            "max_over_subscription_ratio": self.configuration.safe_get("max_over_subscription_ratio"),
+            "max_over_subscription_ratio": self.configuration.safe_get(
+                "max_over_subscription_ratio"
+            ),
             "thin_provisioning_support": True,
             "thick_provisioning_support": False,
             "sparse_copy_volume": True,
