@@ -5,6 +5,7 @@ import shutil
 import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, MIB, run_command, wait_until
+from test_awaited_members import check_read_waits_until
 from test_upgrade import (  # noqa: F401
     CURRENT,
     get_upgrade_status,
@@ -13,7 +14,14 @@ from test_upgrade import (  # noqa: F401
     restart_as,
     start_previous_cluster,
 )
-from verified_load import NEW_BLOCK, connect_nbd, read_range, wait_for_export, write_range
+from verified_load import (
+    NEW_BLOCK,
+    OLD_BLOCK,
+    connect_nbd,
+    read_range,
+    wait_for_export,
+    write_range,
+)
 from wire_client import SUCCESS, WireClient, encode_message, encode_request, read_credential
 
 METHOD_CREATE_VOLUME = 120
@@ -60,6 +68,24 @@ def test_blank_server_founds_no_cluster(start_cluster):
     cluster.try_start_processes("server-1", "server-2", "server-3", "--timeout=2s")
     cluster.run_kobalt("cluster", "recover", "--timeout=5s", "--confirm-data-loss")
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
+
+
+def test_blank_and_outdated_replicas_form_no_quorum_after_a_recovery(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=1)
+    handle = connect_nbd(cluster.create_and_attach_volume(MIB))
+    write_range(handle, 0, OLD_BLOCK)
+    cluster.wait_until_healthy()
+    cluster.pause_processes("server-3")
+    write_range(handle, 0, NEW_BLOCK)
+    start_blank_servers_in_wiped_etcd(cluster, "server-1")
+    cluster.try_start_processes("server-3", "--timeout=2s")
+    cluster.wait_for_status_error("cluster recover")
+    recovery = ("cluster", "recover", "--timeout=5s", "--confirm-data-loss")
+    assert "--from-outdated-archive" in cluster.run_refused(*recovery)
+    cluster.run_kobalt(*recovery, "--from-outdated-archive")
+    cluster.run_kobalt("volume", "accept", "--all")
+    uri = cluster.attach_volume("disk")
+    check_read_waits_until(uri, lambda: cluster.try_start_processes("server-2", "--timeout=2s"))
 
 
 def test_recovery_does_not_restore_the_cluster_of_a_blank_server(start_cluster):
