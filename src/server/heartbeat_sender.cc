@@ -154,6 +154,7 @@ void HeartbeatSender::handle_reply(const proto::HeartbeatReply& reply) {
   if (context_.is_stopping) {
     return;
   }
+  components_.scheduler.handle_heartbeat_reply();
   inventory_epoch_ = reply.inventory_epoch();
   delivered_report_sequence_ = reply.report_sequence();
   components_.garbage_collector.delete_copies(reply.copies_to_delete());

@@ -98,7 +98,8 @@ RpcChannel* PeerPool::find_channel(ServerId peer_id) {
   const std::string& address = entry->second.address;
   return &channels_
               .try_emplace(address, rpc_, address, RpcChannel::kDefaultSilenceTimeout,
-                           keeps_connections() ? RpcChannel::kDefaultIdleTimeout : kIdleTimeout)
+                           keeps_connections() || is_recovering_ ? RpcChannel::kDefaultIdleTimeout
+                                                                 : kIdleTimeout)
               .first->second;
 }
 

@@ -68,6 +68,9 @@ class PeerPool {
     given_up_ids_ = std::move(peer_ids);
   }
 
+  /// Channels that are created during a recovery keep idle connections for longer, because a source
+  /// that is recovering too is compared again.
+  void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
   /// Whether the next request to a peer that is not silent opens a connection.
   [[nodiscard]] bool needs_handshake(ServerId peer_id);
 
@@ -131,6 +134,7 @@ class PeerPool {
   proto::ServerCounters& counters_;
   absl::flat_hash_map<ServerId, Peer> peers_;
   absl::flat_hash_set<std::uint32_t> given_up_ids_;
+  bool is_recovering_ = false;
   FetchWindow fetch_window_;
   /// By address, so that the requests to a server's previous address still complete.
   std::map<std::string, RpcChannel> channels_;

@@ -51,6 +51,11 @@ bool RepairScheduler::Source::has_transfers() const {
 
 RepairScheduler::RepairScheduler(const ReplicaContext& context)
     : context_(context),
+      // Paced servers that began with the same source would all reach each peer at the same time.
+      last_compared_source_id_(context.options.server_id > ComparisonPacer::kMaxUnpacedServers
+                                   ? context.options.server_id
+                                   : 0),
+      pacer_(context.loop, context.options.heartbeat_interval, [this] { dispatch_work(); }),
       dispatch_timer_(context.loop),
       request_timer_(context.loop),
       start_timer_(context.loop),
@@ -174,11 +179,16 @@ void RepairScheduler::dispatch_work() {
 }
 
 void RepairScheduler::start_comparisons() {
+  if (!pacer_.is_ready()) {
+    return;
+  }
   std::erase_if(sources_, [](const auto& entry) { return entry.second.is_unused(); });
+  context_.peers.set_recovering(context_.partitions.has_recovering_partition());
   const TimePoint now = context_.loop.get_time();
   TimePoint next_start_time = TimePoint::max();
   auto entry = sources_.upper_bound(last_compared_source_id_);
-  for (std::size_t count = 0; count < sources_.size() && comparison_count_ < kMaxComparisons;
+  for (std::size_t count = 0;
+       count < sources_.size() && comparison_count_ < kMaxComparisons && pacer_.is_ready();
        ++count, ++entry) {
     entry = entry == sources_.end() ? sources_.begin() : entry;
     if (auto& [source_id, source] = *entry; source.start_time > now) {
@@ -187,8 +197,11 @@ void RepairScheduler::start_comparisons() {
       last_compared_source_id_ = source_id;
       source.is_comparing = true;
       ++comparison_count_;
+      const bool needs_handshake = context_.peers.needs_handshake(source_id);
+      pacer_.record_comparison(context_.view.get_map().servers.size(),
+                               needs_handshake || context_.peers.is_silent(source_id));
       const std::size_t cost = 1 + (get_batch_size(source_id, source) / kPartitionsPerBlock) +
-                               (context_.peers.needs_handshake(source_id) ? kHandshakeCost : 0);
+                               (needs_handshake ? kHandshakeCost : 0);
       context_.background.submit_work(Urgency::kUrgent, cost,
                                       context_.lifetime.guard(std::bind_front(
                                           &RepairScheduler::start_comparison, this, source_id)));

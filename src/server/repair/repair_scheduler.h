@@ -12,6 +12,7 @@
 #include <tuple>
 #include <vector>
 
+#include "server/repair/comparison_pacer.h"
 #include "server/repair/partition_merge.h"
 
 namespace kobalt {
@@ -26,7 +27,8 @@ namespace kobalt {
 ///
 /// An epoch or a check reaches all servers at once, and a stall of all replicas at once is one that
 /// no quorum hides. So each source has its own start time within a *spread period*, which grows
-/// with the cluster. Recovery and hints do not wait for it.
+/// with the cluster. Recovery and hints do not wait for it. All comparisons wait for the
+/// ComparisonPacer.
 class RepairScheduler {
  public:
   explicit RepairScheduler(const ReplicaContext& context);
@@ -37,6 +39,7 @@ class RepairScheduler {
   void request_full_comparison();
   /// Records that the server may have missed writes in those of the partitions that are its own.
   void handle_hint(std::span<const PartitionId> partition_ids);
+  void handle_heartbeat_reply() { pacer_.record_heartbeat_reply(); }
 
   /// Whether every requested merge has succeeded.
   [[nodiscard]] bool is_idle() const;
@@ -138,7 +141,8 @@ class RepairScheduler {
   /// How long the last query of this server's own digests took.
   Duration own_latency_{};
   /// Sources take turns in the order of their ids.
-  ServerId last_compared_source_id_ = 0;
+  ServerId last_compared_source_id_;
+  ComparisonPacer pacer_;
   /// Indexed by Priority.
   std::array<std::size_t, kPriorityCount> transfer_counts_{};
   /// The sum of the sizes of the sources' transfer queues, also by Priority.

@@ -1,0 +1,76 @@
+#include "server/repair/comparison_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/simulated_loop.h"
+
+namespace kobalt {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHeartbeatInterval = 500ms;
+constexpr std::size_t kServerCount = 1000;
+
+class ComparisonPacerTest : public testing::Test {
+ protected:
+  /// Returns the interval after one comparison, whose timer then fires `lateness` late.
+  Duration measure_interval(Duration lateness, bool needs_handshake = true) {
+    if (is_monitor_responsive) {
+      pacer.record_heartbeat_reply();
+      pacer.record_heartbeat_reply();
+    }
+    const TimePoint start_time = loop.get_time();
+    pacer.record_comparison(kServerCount, needs_handshake);
+    EXPECT_FALSE(pacer.is_ready());
+    loop.advance_clock(lateness);
+    const int expected_count = resume_count + 1;
+    EXPECT_TRUE(scheduler.run_until([&] { return resume_count == expected_count; }));
+    EXPECT_TRUE(pacer.is_ready());
+    return loop.get_time() - start_time - lateness;
+  }
+
+  Duration measure_settled_interval(Duration lateness, bool needs_handshake = true) {
+    for (int count = 0; count < 100; ++count) {
+      measure_interval(lateness);
+    }
+    return measure_interval(lateness, needs_handshake);
+  }
+
+  Scheduler scheduler{1};
+  SimulatedLoop loop{scheduler};
+  int resume_count = 0;
+  bool is_monitor_responsive = true;
+  ComparisonPacer pacer{loop, kHeartbeatInterval, [this] { ++resume_count; }};
+};
+
+TEST_F(ComparisonPacerTest, SmallClusterIsNotPaced) {
+  pacer.record_comparison(ComparisonPacer::kMaxUnpacedServers, true);
+  EXPECT_TRUE(pacer.is_ready());
+}
+
+TEST_F(ComparisonPacerTest, StartsSlowlyAndSpeedsUpOnIdleCores) {
+  EXPECT_GT(measure_interval({}), 100ms);
+  EXPECT_LT(measure_settled_interval({}), 100us);
+}
+
+TEST_F(ComparisonPacerTest, IntervalGrowsWithLatenessUpToALimit) {
+  const Duration short_interval = measure_settled_interval(300us);
+  EXPECT_GT(short_interval, 10ms);
+  EXPECT_GT(measure_settled_interval(600us), 4 * short_interval);
+  EXPECT_EQ(measure_settled_interval(1s), 2s);
+}
+
+TEST_F(ComparisonPacerTest, OpenConnectionShortensTheInterval) {
+  EXPECT_LT(4 * measure_settled_interval(600us, false), measure_settled_interval(600us));
+}
+
+TEST_F(ComparisonPacerTest, SilentMonitorsSlowOnlyBusyCores) {
+  const Duration responsive_interval = measure_settled_interval(300us);
+  is_monitor_responsive = false;
+  EXPECT_GT(measure_settled_interval(300us), 10 * responsive_interval);
+  EXPECT_LT(measure_settled_interval({}), 100us);
+}
+
+}  // namespace
+}  // namespace kobalt
