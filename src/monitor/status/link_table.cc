@@ -25,11 +25,16 @@ constexpr std::uint32_t kSweepEchoCount = 4;
 constexpr std::uint32_t kInvestigationEchoCount = 20;
 /// How many gateways, and how many servers, probe a suspect per diagnosis.
 constexpr int kInvestigatorCount = 5;
+/// Servers investigate more suspects than this with one prober each. So many have a common cause,
+/// such as busy cores, which the probes would make worse.
+constexpr std::size_t kMaxSeparateSuspectCount = 32;
 /// The probers of one kind together cover all servers in this many reports each, at most.
 constexpr std::size_t kReportsPerSweep = 4;
 
 /// These bound the monitors' work in a large cluster.
 constexpr Duration kMinReportSpacing = 2ms;
+/// Each probe of one server by another opens a connection.
+constexpr Duration kMinServerReportSpacing = 6ms;
 constexpr Duration kMinEchoSpacing = 10ms;
 constexpr std::size_t kMaxProberCount = 100'000;
 
@@ -47,9 +52,16 @@ proto::ProbeOrders LinkTable::handle_report(const proto::LinkReport& report,
                                             std::uint64_t credential_id, TimePoint now) {
   const ProberId prober_id{static_cast<ServerId>(report.server_id()), report.gateway_name()};
   proto::ProbeOrders orders;
-  orders.set_report_interval_nanoseconds(
-      align_report_delay(now, std::ssize(probers_) * kMinReportSpacing).count());
-  orders.set_monitor_echo_interval_nanoseconds(probers_.size() * kMinEchoSpacing.count());
+  // A new leader has not heard from most probers yet.
+  const auto server_count = std::ssize(state_.get_map().servers);
+  const auto prober_count = std::max(std::ssize(probers_), server_count);
+  const Duration report_interval =
+      std::max(prober_count * kMinReportSpacing,
+               prober_id.is_gateway()
+                   ? Duration()
+                   : std::min(server_count * kMinServerReportSpacing, kEntryLifetime / 2));
+  orders.set_report_interval_nanoseconds(align_report_delay(now, report_interval).count());
+  orders.set_monitor_echo_interval_nanoseconds(prober_count * kMinEchoSpacing.count());
   if ((!prober_id.is_gateway() && !is_up(prober_id.server_id)) ||
       (probers_.size() == kMaxProberCount && !probers_.contains(prober_id))) {
     return orders;
@@ -211,7 +223,9 @@ void LinkTable::start_investigations() {
     for (const auto& [server_id, counts] : bad_link_counts) {
       if (counts[is_gateway] < 2 * kInvestigatorCount ||
           !diagnosis_.unreachable_ids.contains(server_id)) {
-        investigations_[is_gateway][server_id] = kInvestigatorCount;
+        investigations_[is_gateway][server_id] =
+            is_gateway || bad_link_counts.size() <= kMaxSeparateSuspectCount ? kInvestigatorCount
+                                                                             : 1;
       }
     }
   }

@@ -18,7 +18,8 @@ class ConnectionProbeTest : public RpcTest, private Network {
 
   TestServer server{scheduler, network, "server"};
   int connect_count = 0;
-  RpcChannel channel{{client.loop, *this, kTestClusterId}, "server:1"};
+  RpcContext context{client.loop, *this, kTestClusterId};
+  RpcChannel channel{context, "server:1"};
 
  private:
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
@@ -66,6 +67,13 @@ TEST_F(ConnectionProbeTest, OpensNoConnectionWhileRequestCrossesSlowLink) {
                          callback);
   }));
   EXPECT_EQ(connect_count, 1);
+}
+
+TEST_F(ConnectionProbeTest, OpensNoConnectionThatTheSilenceTimeoutWouldEnd) {
+  RpcChannel short_channel{context, "server:1", 300ms};
+  server.process.loop.set_paused(true);
+  EXPECT_EQ(get_error_code(call_and_wait(short_channel, kEchoMethod)), ErrorCode::kTimeout);
+  EXPECT_EQ(connect_count, 2);
 }
 
 TEST_F(ConnectionProbeTest, KeepsConnectionToPausedServerAndBacksOff) {

@@ -100,7 +100,9 @@ Duration RpcChannel::get_probe_delay() const {
 }
 
 void RpcChannel::start_probe() {
-  if (probe_ != nullptr || is_mutated("rpc_keep_dead_connection")) {
+  // A probe takes about as long again, and the silence timeout would end it before.
+  if (probe_ != nullptr || 2 * get_probe_delay() > silence_timeout_ ||
+      is_mutated("rpc_keep_dead_connection")) {
     return;
   }
   // A listener that has answered no handshake yet may have thousands queued.
