@@ -789,6 +789,22 @@ void drain_slow_disk(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// As on busy cores, the disk appears slow every few seconds, but not for most of the time.
+void keep_occasionally_slow_disk(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_two_disk_parameters(scheduler, 5));
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& server = *shuffle_replicas(simulation)[0];
+  for (int period = 0; period < 8; ++period) {
+    server.get_disks()[0].get_conditions().time_per_operation = 50ms;
+    scheduler.run_for(1s);
+    server.get_disks()[0].get_conditions().time_per_operation = 0ms;
+    scheduler.run_for(4s);
+    require_condition(fetch_disk(simulation, server, 0).state() == proto::DISK_STATE_UP,
+                      "the disk is neither called slow nor drained");
+  }
+  simulation.require_convergence();
+}
+
 /// The link is down for 80% of the time, and never for as long as the rebuild delay.
 void replace_flapping_server(Scheduler& scheduler) {
   Parameters parameters = generate_two_disk_parameters(scheduler, 4);
@@ -841,6 +857,7 @@ std::vector<Scenario> list_disk_scenarios() {
       {"keep_incarnation_with_unwritable_disk", keep_incarnation_with_unwritable_disk},
       {"fail_signature_search", fail_signature_search},
       {"drain_slow_disk", drain_slow_disk},
+      {"keep_occasionally_slow_disk", keep_occasionally_slow_disk},
       {"replace_flapping_server", replace_flapping_server}};
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/map_lookup.h"
 #include "base/units.h"
+#include "monitor/servers/disk_policy.h"
 #include "monitor/servers/disk_records.h"
 #include "monitor/servers/registration.h"
 
@@ -39,10 +40,11 @@ std::pair<proto::DiskStatusState, std::string> classify_disk(const proto::DiskRe
                           is_empty ? "drained" : "draining", directive.reason(), disk.disk_id())};
   }
   if (is_slow) {
-    return {proto::DISK_STATE_SLOW,
-            "is slow: an operation takes " +
-                format_duration(std::chrono::microseconds(
-                    static_cast<std::uint32_t>(disk.latency_microseconds())))};
+    const Duration latency =
+        std::chrono::microseconds(static_cast<std::uint32_t>(disk.latency_microseconds()));
+    return {proto::DISK_STATE_SLOW, latency > DiskPolicy::kMinSlowLatency
+                                        ? "is slow: an operation takes " + format_duration(latency)
+                                        : "is slow for most of the time"};
   }
   if (!disk.defect().empty()) {
     return {proto::DISK_STATE_UP,

@@ -16,9 +16,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A disk is slow once its latency has exceeded both of these for kSlowDelay.
+/// A disk is slow once its latency has exceeded this and kMinSlowLatency for kSlowDelay longer than
+/// it has not. Busy cores delay single operations as much, but not most of those of one disk.
 constexpr int kSlowFactorOverMedian = 10;
-constexpr Duration kMinSlowLatency = 15ms;
 constexpr Duration kSlowDelay = 8s;
 /// A suspicion ends after this time without evidence.
 constexpr Duration kSuspicionTimeout = 5s;
@@ -156,15 +156,22 @@ std::size_t DiskPolicy::update_suspects() {
   const auto median = disks.begin() + std::ssize(disks) / 2;
   std::ranges::nth_element(disks, median, {}, get_latency);
   const Duration now = tracker_.get_running_time();
+  const Duration elapsed = now - std::exchange(suspect_update_time_, now);
   for (const auto& entry : disks) {
     const auto& [server_id, disk] = entry;
     const bool is_slow = get_latency(entry) >
                          std::max(kMinSlowLatency, kSlowFactorOverMedian * get_latency(*median));
+    const auto previous = suspects_.find(disk->disk_id());
     if (!is_slow && disk->defect().empty()) {
+      if (previous != suspects_.end()) {
+        previous->second.evidence_time =
+            std::max(previous->second.evidence_time - elapsed, Duration());
+      }
       continue;
     }
-    Suspect& suspect =
-        suspects_.try_emplace(disk->disk_id(), Suspect{server_id, {}, now}).first->second;
+    const Duration added_time = previous == suspects_.end() ? Duration() : elapsed;
+    Suspect& suspect = suspects_.try_emplace(disk->disk_id(), Suspect{server_id}).first->second;
+    suspect.evidence_time += added_time;
     suspect.last_time = now;
     suspect.defect = disk->defect();
   }
@@ -173,7 +180,7 @@ std::size_t DiskPolicy::update_suspects() {
            !state_.get_map().servers.contains(entry.second.server_id);
   });
   for (const auto& [disk_id, suspect] : suspects_) {
-    if (suspect.defect.empty() && suspect.last_time - suspect.first_time >= kSlowDelay) {
+    if (suspect.defect.empty() && suspect.evidence_time >= kSlowDelay) {
       tracker_.edit_assessment(suspect.server_id).slow_disk_ids.insert(disk_id);
     }
   }
@@ -183,6 +190,9 @@ std::size_t DiskPolicy::update_suspects() {
 void DiskPolicy::update_automatic_drains(ChangeDraft& draft, std::size_t disk_count) {
   // Many suspects at once have a common cause, which a drain would only make worse.
   if (suspects_.size() > std::max<std::size_t>(disk_count < 8 ? 1 : 2, disk_count / 20)) {
+    next_drain_time_ = tracker_.get_running_time() + kSlowDelay;
+  }
+  if (tracker_.get_running_time() < next_drain_time_) {
     return;
   }
   const Duration drain_delay = kSlowDelay + std::min(options_.rebuild_delay, kMaxDrainDelay);
@@ -191,8 +201,7 @@ void DiskPolicy::update_automatic_drains(ChangeDraft& draft, std::size_t disk_co
     running_count += tracker_.get_view(server_id).draining_partitions.empty() ? 0 : 1;
   }
   for (const auto& [disk_id, suspect] : suspects_) {
-    if (running_count <= disk_count / 100 &&
-        suspect.last_time - suspect.first_time >= drain_delay &&
+    if (running_count <= disk_count / 100 && suspect.evidence_time >= drain_delay &&
         suspect.last_time == tracker_.get_running_time() &&
         draft.find_entry(suspect.server_id) != nullptr &&
         !is_draining(*draft.find_record(suspect.server_id), disk_id) &&

@@ -12,6 +12,9 @@ namespace kobalt {
 /// and which slow or defective disks are drained.
 class DiskPolicy {
  public:
+  /// No disk is slow whose operations take less.
+  static constexpr Duration kMinSlowLatency = std::chrono::milliseconds(15);
+
   /// The references outlive the policy.
   DiskPolicy(const ClusterState& state, ServerTracker& tracker, const MonitorOptions& options)
       : state_(state), tracker_(tracker), options_(options) {}
@@ -27,12 +30,13 @@ class DiskPolicy {
   Result<proto::Empty> set_goal(ChangeDraft& draft, const proto::SetDiskGoalRequest& request);
 
  private:
-  /// A disk that is slow or has a defect. The times are readings of the tracker's running time.
+  /// A disk that is slow or has a defect. The times are on the tracker's running clock.
   struct Suspect {
     ServerId server_id = 0;
     /// Empty for a slow disk.
     std::string defect;
-    Duration first_time{};
+    /// The time with evidence, less the time without.
+    Duration evidence_time{};
     Duration last_time{};
   };
 
@@ -53,6 +57,9 @@ class DiskPolicy {
   const MonitorOptions& options_;
   /// By disk id.
   absl::btree_map<std::uint64_t, Suspect> suspects_;
+  Duration suspect_update_time_{};
+  /// Shortly after many disks were suspects at once.
+  Duration next_drain_time_{};
   /// By server id and disk id, the running time since which the disk is absent and its server up.
   absl::btree_map<std::pair<ServerId, std::uint64_t>, Duration> absence_start_times_;
   std::vector<ServerId> impaired_server_ids_;
