@@ -278,10 +278,8 @@ void ClusterState::apply_volume(proto::VolumeRecord volume) {
       grant.set_first_writable_layer(layer_id);
     }
     const GrantTable& grants = generations_.get_grants();
-    const GrantList* previous_grants = grants.find_grants(volume.volume_id());
     // A server accepts only one generation beyond those that it knows.
-    if (!volume.grants().empty() ||
-        (previous_grants != nullptr && previous_grants->begin()->gateway_id() != kAllCallersId) ||
+    if (!volume.grants().empty() || grants.find_grants(volume.volume_id()) != nullptr ||
         layer_id > grants.get_first_mutable_layer(volume.volume_id()) ||
         volume.generation() > std::max(generations_.get_generation(volume.volume_id()), 1U)) {
       grant_revision_ = std::max(grant_revision_, volume.revision());

@@ -59,23 +59,31 @@ bool GenerationTable::list_new_deletions(const proto::GenerationEntry& tombstone
 
 void GenerationTable::set_entry(const proto::GenerationEntry& entry) {
   const VolumeId volume_id = entry.volume_id();
-  const auto* stored = find_entry(volume_id);
-  if (entry.revision() <= (stored == nullptr ? 0 : stored->second.revision)) {
+  const std::uint64_t stored_revision = get_volume_revision(volume_id);
+  if (entry.revision() <= stored_revision) {
     return;
   }
   revision_ = std::max(revision_, entry.revision());
   const Entry replacement{get_first_id(entry), entry.revision()};
-  // This splits a tombstone if a recovery of the monitors has lost the deletion of a volume.
-  erase_ids(replacement.first_id, volume_id);
   if (entry.is_deleted()) {
+    erase_ids(replacement.first_id, volume_id);
     insert_tombstone(volume_id, replacement);
     return;
+  }
+  // Every server applies every snapshot of every volume, so that case changes the entry in place.
+  if (generations_.contains(volume_id)) {
+    revision_index_.erase({stored_revision, volume_id});
+  } else {
+    // This splits a tombstone if a recovery of the monitors has lost the deletion of a volume.
+    erase_ids(volume_id, volume_id);
   }
   insert_entry(volume_id, replacement);
   generations_[volume_id] = {entry.generation(), entry.exclusive_generation()};
   grants_.set_grants(volume_id, entry.grants());
   if (entry.has_layer_map()) {
     layer_maps_[volume_id] = decode_layer_map(entry.layer_map());
+  } else {
+    layer_maps_.erase(volume_id);
   }
 }
 
@@ -123,9 +131,7 @@ proto::GenerationEntry GenerationTable::encode_entry(VolumeId volume_id,
   if (const LayerMap& layer_map = get_layer_map(volume_id); layer_map.revision != 0) {
     *entry.mutable_layer_map() = encode_layer_map(layer_map);
   }
-  if (const GrantList* grants = grants_.find_grants(volume_id)) {
-    *entry.mutable_grants() = *grants;
-  }
+  *entry.mutable_grants() = grants_.encode_grants(volume_id);
   return entry;
 }
 
@@ -149,8 +155,8 @@ const std::pair<const VolumeId, GenerationTable::Entry>* GenerationTable::find_e
 }
 
 void GenerationTable::insert_entry(VolumeId last_id, Entry entry) {
-  entries_.emplace(last_id, entry);
-  revision_index_.emplace(entry.revision, last_id);
+  entries_.insert_or_assign(last_id, entry);
+  revision_index_.emplace_hint(revision_index_.end(), entry.revision, last_id);
 }
 
 void GenerationTable::erase_ids(VolumeId first_id, VolumeId last_id) {

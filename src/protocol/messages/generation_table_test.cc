@@ -116,5 +116,33 @@ TEST(GenerationTableTest, RefusesUpdateWithAGap) {
   EXPECT_EQ(copy.get_generation(2), 0);
 }
 
+TEST(GenerationTableTest, ReplacesAndForwardsEveryPartOfAnEntry) {
+  proto::GenerationEntry entry;
+  entry.set_volume_id(7);
+  entry.set_revision(1);
+  entry.mutable_layer_map()->set_revision(1);
+  entry.add_grants()->set_gateway_id(1U << 20);
+  proto::AccessGrant& common_grant = *entry.add_grants();
+  common_grant.set_gateway_id(kAllCallersId);
+  common_grant.set_first_writable_layer(3);
+  GenerationTable table;
+  const auto set_and_forward = [&] {
+    table.set_entry(entry);
+    const proto::GenerationUpdate update = table.build_update(0);
+    ASSERT_EQ(update.entries_size(), 1);
+    EXPECT_EQ(update.entries(0).SerializeAsString(), entry.SerializeAsString());
+  };
+  set_and_forward();
+  EXPECT_EQ(table.get_grants().get_first_mutable_layer(7), 3);
+  EXPECT_EQ(table.get_grants().find_grants(7)->size(), 1);
+
+  entry.set_revision(2);
+  entry.clear_layer_map();
+  entry.clear_grants();
+  set_and_forward();
+  EXPECT_EQ(table.get_grants().get_first_mutable_layer(7), 0);
+  EXPECT_EQ(table.get_grants().find_grants(7), nullptr);
+}
+
 }  // namespace
 }  // namespace kobalt

@@ -42,12 +42,37 @@ void GrantTable::set_grants(VolumeId volume_id, const GrantList& grants) {
       }
     }
   }
-  if (!grants.empty()) {
-    grants_.emplace(volume_id, grants);
-    for (auto& [key, permission] : list_permissions(volume_id, grants)) {
-      permissions_[key].push_back(std::move(permission));
+  LayerId first_mutable_layer = 0;
+  GrantList gateway_grants;
+  for (const proto::AccessGrant& grant : grants) {
+    if (grant.gateway_id() == kAllCallersId) {
+      first_mutable_layer = grant.first_writable_layer();
+    } else {
+      *gateway_grants.Add() = grant;
     }
   }
+  if (first_mutable_layer == 0) {
+    first_mutable_layers_.erase(volume_id);
+  } else {
+    first_mutable_layers_[volume_id] = first_mutable_layer;
+  }
+  if (!gateway_grants.empty()) {
+    for (auto& [key, permission] : list_permissions(volume_id, gateway_grants)) {
+      permissions_[key].push_back(std::move(permission));
+    }
+    grants_.emplace(volume_id, std::move(gateway_grants));
+  }
+}
+
+GrantList GrantTable::encode_grants(VolumeId volume_id) const {
+  const GrantList* gateway_grants = find_grants(volume_id);
+  GrantList grants = gateway_grants == nullptr ? GrantList() : *gateway_grants;
+  if (const LayerId layer_id = get_first_mutable_layer(volume_id); layer_id != 0) {
+    proto::AccessGrant& grant = *grants.Add();
+    grant.set_gateway_id(kAllCallersId);
+    grant.set_first_writable_layer(layer_id);
+  }
+  return grants;
 }
 
 const GrantList* GrantTable::find_grants(VolumeId volume_id) const {
@@ -67,8 +92,8 @@ std::optional<LayerId> GrantTable::find_writable_layer(std::uint64_t credential_
 }
 
 LayerId GrantTable::get_first_mutable_layer(VolumeId volume_id) const {
-  const auto* found = find_value(permissions_, Key(kAllCallersId, volume_id));
-  return found == nullptr ? 0 : found->front().first_writable_layer.value_or(0);
+  const LayerId* layer_id = find_value(first_mutable_layers_, volume_id);
+  return layer_id == nullptr ? 0 : *layer_id;
 }
 
 bool GrantTable::allows_read(std::uint64_t credential_id, VolumeId volume_id,

@@ -24,8 +24,10 @@ class GrantTable {
  public:
   /// Replaces the volume's grants.
   void set_grants(VolumeId volume_id, const GrantList& grants);
-  /// Returns null if the volume has none.
+  /// Returns the grants of gateways, or null if the volume has none.
   [[nodiscard]] const GrantList* find_grants(VolumeId volume_id) const;
+  /// Returns what set_grants needs to restore the volume's grants.
+  [[nodiscard]] GrantList encode_grants(VolumeId volume_id) const;
 
   /// Returns the lowest layer that the credential may write, or nothing unless its gateway holds or
   /// shares the volume.
@@ -56,6 +58,8 @@ class GrantTable {
   static std::vector<std::pair<Key, Permission>> list_permissions(VolumeId volume_id,
                                                                   const GrantList& grants);
 
+  /// The grants for kAllCallersId. Every volume with a snapshot has one, on every server.
+  absl::flat_hash_map<VolumeId, LayerId> first_mutable_layers_;
   absl::flat_hash_map<VolumeId, GrantList> grants_;
   absl::flat_hash_map<Key, std::vector<Permission>> permissions_;
 };

@@ -7,8 +7,6 @@
 namespace kobalt {
 namespace {
 
-constexpr std::uint64_t kRecentRevisionCount = 4096;
-
 /// `offset_bytes` is a multiple of the block size.
 void write_pieces(DiskStore& store, bool is_second_slot, std::uint64_t offset_bytes,
                   std::string_view bytes, Callback<void> callback) {
@@ -51,10 +49,11 @@ proto::KnownState get_known_state(const ClusterView& view, const DiskList& open_
   return known;
 }
 
-std::vector<proto::GenerationEntry> list_recent_deletions(const ClusterView& view) {
+std::vector<proto::GenerationEntry> list_recent_deletions(const ClusterView& view,
+                                                          std::uint64_t revision_count) {
   const std::uint64_t revision = view.get_generation_revision();
   const proto::ServerUpdate update =
-      view.build_update(view.get_epoch(), revision - std::min(revision, kRecentRevisionCount));
+      view.build_update(view.get_epoch(), revision - std::min(revision, revision_count));
   std::vector<proto::GenerationEntry> deletions;
   for (const proto::GenerationEntry& entry : update.generations().entries()) {
     if (entry.is_deleted()) {
@@ -66,10 +65,14 @@ std::vector<proto::GenerationEntry> list_recent_deletions(const ClusterView& vie
       *deletion.mutable_layer_map() = entry.layer_map();
     }
   }
+  sort_deletions(deletions);
+  return deletions;
+}
+
+void sort_deletions(std::vector<proto::GenerationEntry>& deletions) {
   std::ranges::sort(deletions, std::greater(), [](const proto::GenerationEntry& entry) {
     return std::pair(entry.revision(), entry.volume_id());
   });
-  return deletions;
 }
 
 proto::CommitReport build_commit_report(ServerId server_id, const ClusterView& view,

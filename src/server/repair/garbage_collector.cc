@@ -1,5 +1,9 @@
 #include "server/repair/garbage_collector.h"
 
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
 #include "base/mutation.h"
 #include "server/archive/archive_layout.h"
 
@@ -14,21 +18,39 @@ constexpr std::size_t kChunkCost = 4;
 
 }  // namespace
 
-void GarbageCollector::save_deletions() const {
-  proto::DiskRecord latest;
-  std::size_t size_bytes = 0;
-  for (proto::GenerationEntry& entry : list_recent_deletions(context_.view)) {
-    if (size_bytes < kMaxSavedDeletionBytes) {
-      size_bytes += entry.ByteSizeLong();
-      *latest.add_deletions() = std::move(entry);
-    }
+void GarbageCollector::update_deletions() {
+  const ClusterView& view = context_.view;
+  const std::uint64_t revision = view.get_generation_revision();
+  std::uint64_t listed_revision = std::exchange(listed_revision_, revision);
+  // The tombstone of several volumes can be split without a change of its revision.
+  if (std::ranges::any_of(deletions_, &proto::GenerationEntry::preceding_count)) {
+    listed_revision = 0;
   }
+  std::erase_if(deletions_, [&](const proto::GenerationEntry& entry) {
+    const std::uint64_t entry_revision = view.get_volume_revision(entry.volume_id());
+    return entry_revision > listed_revision || entry_revision + kRecentRevisionCount <= revision;
+  });
+  std::ranges::move(
+      list_recent_deletions(view, std::min(revision - listed_revision, kRecentRevisionCount)),
+      std::back_inserter(deletions_));
+  sort_deletions(deletions_);
+  std::size_t count = 0;
+  for (std::size_t size_bytes = 0; count < deletions_.size() && size_bytes < kMaxSavedDeletionBytes;
+       ++count) {
+    size_bytes += deletions_[count].ByteSizeLong();
+  }
+  deletions_.resize(count);
+  deletions_.shrink_to_fit();
+}
+
+void GarbageCollector::save_deletions() {
+  update_deletions();
   const auto are_equal = [](const auto& left, const auto& right) {
     return left.volume_id() == right.volume_id() && left.revision() == right.revision();
   };
   for (Disk* disk : context_.assignment.get_disks()) {
-    if (!std::ranges::equal(latest.deletions(), disk->get_record().deletions(), are_equal)) {
-      *disk->get_record().mutable_deletions() = latest.deletions();
+    if (!std::ranges::equal(deletions_, disk->get_record().deletions(), are_equal)) {
+      disk->get_record().mutable_deletions()->Assign(deletions_.begin(), deletions_.end());
       // An error closes the disk.
       disk->save_record([](const Result<void>& /*result*/) {});
     }

@@ -44,7 +44,9 @@ class GarbageCollector {
   /// Holds the index of the disk.
   using Worker = std::shared_ptr<std::uint16_t>;
 
-  void save_deletions() const;
+  void save_deletions();
+  /// Reads only the revisions since its last call, because every deleted snapshot causes one.
+  void update_deletions();
   void collect_volume(const Disk& disk, VolumeId volume_id);
   void schedule_batch(const Worker& worker, std::size_t block_count);
   void start_batch(const Worker& worker);
@@ -52,6 +54,9 @@ class GarbageCollector {
 
   const ReplicaContext& context_;
   CopyList listed_copies_;
+  /// The newest deletions as of `listed_revision_`, as many as a disk's record keeps.
+  std::vector<proto::GenerationEntry> deletions_;
+  std::uint64_t listed_revision_ = 0;
   /// By the index of the disk.
   std::map<std::uint16_t, DiskQueue> queues_;
 };
