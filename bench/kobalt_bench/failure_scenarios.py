@@ -24,6 +24,7 @@ MAX_DISK_BOUND_BYTES_PER_SECOND = 250_000_000
 MAX_VOTE_SECONDS = 10
 ADDED_SERVER_COUNT = 20
 MAX_MOVED_PERCENT = 5
+RECLAIM_SECONDS = 3
 
 
 def count_repaired_bytes(run: Run, sample: Sample, name: str = "repair_served_bytes") -> int:
@@ -256,13 +257,26 @@ def measure_site_loss(testbed: Testbed, workload: str, name: str) -> Result:
     return build_result(name, run, figures)
 
 
+def take_idle_sample(testbed: Testbed) -> Sample:
+    """Waits until the servers have freed overwritten blocks, about 1% of the data under load."""
+    run = Run(testbed.cluster)
+    while (
+        len(run.samples) < 2 or run.samples[-1].sum_used_bytes() < run.samples[-2].sum_used_bytes()
+    ):
+        time.sleep(RECLAIM_SECONDS)
+        run.take_sample()
+    return run.samples[-1]
+
+
 def measure_expansion(testbed: Testbed, workload: str, name: str) -> Result:
     old_ids = range(1, testbed.shape.server_count + 1)
+    testbed.measure_rate(workload)
+    first = take_idle_sample(testbed)
     with testbed.run_load(workload, old_ids) as run:
         testbed.cluster.run_dev_command("add", "--servers", ADDED_SERVER_COUNT)
         run.wait_until(Sample.is_balanced)
-    first, last = run.samples[0], run.samples[-1]
-    wire_bytes = count_repaired_bytes(run, last, "repair_transferred_bytes")
+    wire_bytes = count_repaired_bytes(run, run.samples[-1], "repair_transferred_bytes")
+    last = take_idle_sample(testbed)
     added_bytes = last.sum_used_bytes() - last.sum_used_bytes(old_ids)
     freed_bytes = first.sum_used_bytes() - last.sum_used_bytes(old_ids)
     stored_percent = first.sum_used_bytes() / 100
