@@ -1,5 +1,6 @@
 """The CPU time, memory and descriptors that processes use."""
 
+import contextlib
 import os
 import resource
 from pathlib import Path
@@ -17,6 +18,16 @@ def read_cpu_seconds(*pids: int) -> float:
 
 def read_main_thread_cpu_seconds(pid: int) -> float:
     return parse_cpu_seconds(Path(f"/proc/{pid}/task/{pid}/stat"))
+
+
+def read_thread_cpu_seconds(*pids: int) -> dict[int, float]:
+    """Returns the CPU time of each thread of the processes, by thread id."""
+    seconds = {}
+    for path in (path for pid in pids for path in Path(f"/proc/{pid}/task").iterdir()):
+        # A background thread may have exited.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            seconds[int(path.name)] = parse_cpu_seconds(path / "stat")
+    return seconds
 
 
 def read_child_cpu_seconds() -> float:

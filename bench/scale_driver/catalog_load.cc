@@ -17,6 +17,8 @@ namespace {
 constexpr std::size_t kDepth = 128;
 constexpr Duration kMonitorTimeout = std::chrono::seconds(60);
 constexpr Duration kRenewalInterval = std::chrono::seconds(1);
+constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
+constexpr const char* kProbeSnapshotName = "probe@latency";
 
 void apply_settings(proto::Attachment& attachment, const proto::VolumeInfo& volume) {
   attachment.set_volume_id(volume.volume_id());
@@ -30,11 +32,16 @@ void apply_settings(proto::Attachment& attachment, const proto::VolumeInfo& volu
 CatalogLoad::CatalogLoad(const RpcContext& context, std::vector<std::string> monitor_addresses)
     : context_(context),
       monitor_addresses_(std::move(monitor_addresses)),
-      monitors_(context, monitor_addresses_) {}
+      monitors_(context, monitor_addresses_),
+      probe_timer_(context.loop) {}
 
 void CatalogLoad::register_commands(CommandTable& commands) {
   commands["start_gateways"] = std::bind_front(&CatalogLoad::start_gateways, this);
   commands["rotate_snapshots"] = std::bind_front(&CatalogLoad::rotate_snapshots, this);
+  commands["start_command_probe"] = [this](const Json&, Callback<Json> callback) {
+    run_command_probe();
+    callback(Json::object());
+  };
   commands["take_catalog_statistics"] = [this](const Json&, Callback<Json> callback) {
     callback(take_statistics());
   };
@@ -103,7 +110,19 @@ void CatalogLoad::rotate_snapshots(const Json& arguments, Callback<Json> callbac
                        : finish(result);
                  });
   };
-  run_tasks(arguments.at("volume_count"), arguments.value("depth", kDepth), rotate_volume,
+  const std::size_t volume_count = arguments.at("volume_count");
+  const Duration interval = Duration(std::chrono::seconds(arguments.value("seconds", 0))) /
+                            std::max<std::int64_t>(1, static_cast<std::int64_t>(volume_count));
+  const auto schedule_volume = [this, rotate_volume, interval,
+                                start_time = context_.loop.get_time()](
+                                   std::size_t index, Callback<void> task_callback) {
+    const TimePoint due_time = start_time + interval * static_cast<std::int64_t>(index);
+    context_.loop.start_timer(std::max(due_time - context_.loop.get_time(), Duration()),
+                              [rotate_volume, index, finish = std::move(task_callback)]() mutable {
+                                rotate_volume(index, std::move(finish));
+                              });
+  };
+  run_tasks(volume_count, arguments.value("depth", kDepth), schedule_volume,
             make_empty_reply(std::move(callback)));
 }
 
@@ -120,6 +139,16 @@ void CatalogLoad::send_command(Method<proto::SnapshotRequest, proto::VolumeInfo>
                               std::max(max_command_latency_, context_.loop.get_time() - start_time);
                           callback(reply.map([](const proto::VolumeInfo&) {}));
                         });
+}
+
+void CatalogLoad::run_command_probe() {
+  send_command(kCreateSnapshot, kProbeSnapshotName, [this](const Result<void>& created) {
+    KOBALT_CHECK(created.has_value());
+    send_command(kDeleteSnapshot, kProbeSnapshotName, [this](const Result<void>& deleted) {
+      KOBALT_CHECK(deleted.has_value());
+      probe_timer_.start(kProbeInterval, [this] { run_command_probe(); });
+    });
+  });
 }
 
 Json CatalogLoad::take_statistics() {

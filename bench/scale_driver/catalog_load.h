@@ -32,9 +32,12 @@ class CatalogLoad {
   void start_gateways(const Json& arguments, Callback<Json> callback);
   void renew_leases(Gateway& gateway);
   /// For every volume, creates the snapshot "created" and deletes the snapshot "deleted", if given.
+  /// No volume starts before its share of "seconds" has elapsed.
   void rotate_snapshots(const Json& arguments, Callback<Json> callback);
   void send_command(Method<proto::SnapshotRequest, proto::VolumeInfo> method,
                     const std::string& name, Callback<void> callback);
+  /// Creates and deletes a snapshot of the volume "probe" for ever, to measure commands.
+  void run_command_probe();
   /// Covers the time since the previous call.
   Json take_statistics();
 
@@ -42,6 +45,7 @@ class CatalogLoad {
   std::vector<std::string> monitor_addresses_;
   MonitorChannel monitors_;
   std::deque<Gateway> gateways_;
+  Timer probe_timer_;
   Duration max_command_latency_{};
   Duration max_renewal_latency_{};
   std::uint64_t renewal_count_ = 0;

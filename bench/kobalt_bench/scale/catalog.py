@@ -19,14 +19,14 @@ IDLE_SECONDS = 5
 MAX_WAIT_MILLISECONDS = 250
 
 
-def add_arguments(parser: argparse.ArgumentParser) -> None:
+def add_arguments(parser: argparse.ArgumentParser, server_count: int = 6) -> None:
     add_cluster_arguments(parser)
     defaults = {
         "volumes": 150_000,
         "snapshots": 14,
         "attachments": 62_500,
         "gateways": 2_500,
-        "servers": 6,
+        "servers": server_count,
     }
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default, help="(default: %(default)s)")
@@ -105,6 +105,10 @@ def measure_failover(
     report.add_figure(
         "First command after the leader's death", time.monotonic() - start_time, "s", maximum=5
     )
+    verify_snapshots(cluster, options)
+
+
+def verify_snapshots(cluster: Cluster, options: argparse.Namespace) -> None:
     expected = [(get_snapshot_name(night + 1), True) for night in range(options.snapshots)]
     for index in range(0, options.volumes, max(1, options.volumes // 20)):
         snapshots = cluster.query_json("snapshot", "list", f"volume-{index}")

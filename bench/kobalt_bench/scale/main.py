@@ -10,20 +10,24 @@ from kobalt_bench.control import exit_on_error
 from kobalt_bench.scale import (
     catalog,
     clients,
+    combined,
     connections,
     disks,
     gateways,
     machine,
     machines,
     plot,
+    restart,
     servers,
 )
 from kobalt_bench.scale.report import Report, print_figures
 
 BENCHMARKS = {
     "servers": servers,
+    "restart": restart,
     "clients": clients,
     "catalog": catalog,
+    "combined": combined,
     "connections": connections,
     "disks": disks,
     "gateways": gateways,

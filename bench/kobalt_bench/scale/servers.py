@@ -38,6 +38,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--idle-seconds", type=int, default=20, help="(default: %(default)s)")
 
 
+def build_shape_arguments(server_count: int) -> tuple[object, ...]:
+    return ("--servers", server_count, "--racks", server_count // RACK_SERVER_COUNT)
+
+
+def list_lost_rack(cluster: Cluster) -> list[int]:
+    return [id_ for id_, item in cluster.list_servers().items() if item["rack"] == LOST_RACK]
+
+
 def measure_idle_cores(cluster: Cluster, seconds: int, report: Report) -> None:
     roles = ("server", "monitor", "etcd")
     pids = {role: [process["pid"] for process in cluster.list_processes(role)] for role in roles}
@@ -65,7 +73,7 @@ def add_servers(cluster: Cluster) -> None:
 
 def measure_membership_changes(load: Load, rate: int, report: Report) -> None:
     cluster = load.cluster
-    rack_ids = [id_ for id_, item in cluster.list_servers().items() if item["rack"] == LOST_RACK]
+    rack_ids = list_lost_rack(cluster)
     phases: dict[str, Callable[[], None]] = {
         "No change": lambda: time.sleep(CONTROL_SECONDS),
         "Server lost": lambda: lose_servers(cluster, [LOST_SERVER_ID]),
@@ -129,12 +137,7 @@ def measure_map(cluster: Cluster, shape_arguments: Sequence[object], report: Rep
 
 
 def run_benchmark(options: argparse.Namespace, report: Report) -> None:
-    shape_arguments = (
-        "--servers",
-        options.servers,
-        "--racks",
-        options.servers // RACK_SERVER_COUNT,
-    )
+    shape_arguments = build_shape_arguments(options.servers)
     arguments = (
         *shape_arguments,
         *("--disks", 1, "--disk-size", "1G", "--sparse", "--gateways", 0, "--rebuild-delay", "5s"),
