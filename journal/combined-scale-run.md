@@ -25,7 +25,7 @@ is what the 40 used beyond their chunks' 1,296 MiB:
 | 5 s after the load had stopped | 10.5 |
 
 The difference between load and rest is 1.2% of the data, and an expansion moves 5%. The benchmark compared a sample after an idle
-period with one under load. It now takes both at rest.
+period with one under load. It now takes both at rest, and one run with 400 servers gave 0.985.
 
 ## `bench/scale servers`
 

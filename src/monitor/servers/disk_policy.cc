@@ -189,10 +189,13 @@ std::size_t DiskPolicy::update_suspects() {
 
 void DiskPolicy::update_automatic_drains(ChangeDraft& draft, std::size_t disk_count) {
   // Many suspects at once have a common cause, which a drain would only make worse.
-  if (suspects_.size() > std::max<std::size_t>(disk_count < 8 ? 1 : 2, disk_count / 20)) {
+  const std::size_t max_count = std::max<std::size_t>(disk_count < 8 ? 1 : 2, disk_count / 20);
+  const std::size_t confirmed_count = std::ranges::count_if(
+      suspects_, [](const auto& entry) { return entry.second.evidence_time >= kSlowDelay; });
+  if (confirmed_count > max_count) {
     next_drain_time_ = tracker_.get_running_time() + kSlowDelay;
   }
-  if (tracker_.get_running_time() < next_drain_time_) {
+  if (suspects_.size() > max_count || tracker_.get_running_time() < next_drain_time_) {
     return;
   }
   const Duration drain_delay = kSlowDelay + std::min(options_.rebuild_delay, kMaxDrainDelay);

@@ -58,7 +58,7 @@ class DiskPolicy {
   /// By disk id.
   absl::btree_map<std::uint64_t, Suspect> suspects_;
   Duration suspect_update_time_{};
-  /// Shortly after many disks were suspects at once.
+  /// Shortly after many disks were slow at once.
   Duration next_drain_time_{};
   /// By server id and disk id, the running time since which the disk is absent and its server up.
   absl::btree_map<std::pair<ServerId, std::uint64_t>, Duration> absence_start_times_;
