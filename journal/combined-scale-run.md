@@ -40,4 +40,10 @@ One run with 1,000 servers on an idle 32-core machine, with the first pacer of [
 | Largest server, and without the shared program | 24 MiB | **28.5**, 13.6 |
 | Slowest epoch | 1 s | 0.69 s |
 
-Only 9 to 13 cores were busy in the two slow phases. Their cause is not traced. The program and its libraries now count 15 MiB in each server, instead of 10.5.
+Only 9 to 13 cores were busy in the two slow phases, on average over 10 s. The cause of their worst seconds is not established.
+A profile of the rack's loss with 400 servers on 16 cores (36 ms) is flat: the cluster's CPU time rises from 6 to between 12 and 14 cores for four seconds,
+first for large epochs and then for comparisons, and no function takes 5%. In that run's expansion the p99 was 2 to 7 ms in most seconds; its worst
+seconds coincide with missing samples, which suggests that the host withheld CPU time. The next experiment is to bound an epoch's rows by the number
+of servers, since all of them install it at once.
+
+The program and its libraries now count 15 MiB in each server, instead of 10.5.
