@@ -44,6 +44,11 @@ void RowStore::follow_map(std::span<const PartitionId> changed_partitions) {
   if (is_changed) {
     publish_records();
   }
+  for (Disk* disk : assignment_.get_disks()) {
+    if (Callback<void> callback = begin_save(*disk)) {
+      assignment_.request_save(*disk, std::move(callback));
+    }
+  }
   check_invariants();
 }
 
@@ -54,8 +59,7 @@ bool RowStore::load_disks() {
     if (rows.epoch() != 0 && rows.epoch() == stored_rows_.epoch() &&
         rows.first_epoch() == stored_rows_.first_epoch() &&
         rows.records() == stored_rows_.records()) {
-      // A save that failed may have taken effect, and is repeated now that the disk has returned.
-      save_disk(*disk);
+      // A save that failed may have taken effect. The disk is still marked as modified.
       continue;
     }
     has_new_disk = true;
@@ -136,28 +140,32 @@ void RowStore::publish_records() {
     *disk->get_record().mutable_rows() = stored_rows_;
     disk->get_record().set_epoch(view_.get_epoch());
     disk_progress_[disk->get_index()].is_modified = true;
-    save_disk(*disk);
   }
 }
 
-void RowStore::save_disk(Disk& disk) {
+Callback<void> RowStore::begin_save(Disk& disk) {
   DiskProgress& progress = disk_progress_[disk.get_index()];
   if (progress.is_saving || !std::exchange(progress.is_modified, false)) {
-    return;
+    return nullptr;
   }
   progress.is_saving = true;
-  disk.save_record(
-      lifetime_.guard([this, &disk, &progress,
-                       epoch = disk.get_record().rows().epoch()](const Result<void>& result) {
-        progress.is_saving = false;
-        if (!result || !disk.is_serving()) {
-          progress.is_modified = true;
-          return;
-        }
-        progress.saved_epoch = epoch;
-        save_disk(disk);
-        save_handler_();
-      }));
+  return lifetime_.guard([this, &disk, &progress,
+                          epoch = disk.get_record().rows().epoch()](const Result<void>& result) {
+    progress.is_saving = false;
+    if (!result || !disk.is_serving()) {
+      progress.is_modified = true;
+      return;
+    }
+    progress.saved_epoch = epoch;
+    save_disk(disk);
+    save_handler_();
+  });
+}
+
+void RowStore::save_disk(Disk& disk) {
+  if (Callback<void> callback = begin_save(disk)) {
+    disk.save_record(std::move(callback));
+  }
 }
 
 bool RowStore::is_stored(PartitionId partition_id, Epoch epoch) const {
@@ -175,6 +183,9 @@ std::optional<proto::ReplicaInventory> RowStore::build_inventory(Epoch min_epoch
   }
   if (stored_rows_.epoch() < min_epoch) {
     publish_records();
+    for (Disk* disk : assignment_.get_disks()) {
+      save_disk(*disk);
+    }
   }
   if (std::ranges::any_of(assignment_.get_disks(), [&](const Disk* disk) {
         return disk_progress_[disk->get_index()].saved_epoch < min_epoch;

@@ -19,9 +19,9 @@ class RowStore {
   RowStore(ServerId server_id, const ClusterView& view, DiskAssignment& assignment,
            Task save_handler);
 
-  /// Follows the view's map and the assignment's disks, and starts to save what changed. Must
-  /// precede the creation or deletion of a copy in that map. `changed_partitions` includes those
-  /// whose row has changed since the last call.
+  /// Follows the view's map and the assignment's disks. Must precede the creation or deletion of a
+  /// copy in that map, and DiskAssignment::assign_partitions must follow, which saves the changes.
+  /// `changed_partitions` includes those whose row has changed since the last call.
   void follow_map(std::span<const PartitionId> changed_partitions);
 
   /// Whether the disk of the partition's copy durably holds the rows of `epoch`, or need not.
@@ -49,6 +49,8 @@ class RowStore {
   /// Returns whether the record has changed.
   bool update_record(PartitionId partition_id);
   void publish_records();
+  /// Marks the disk as saving and returns the callback of that save, or null if none is due.
+  Callback<void> begin_save(Disk& disk);
   void save_disk(Disk& disk);
   void check_invariants() const;
 

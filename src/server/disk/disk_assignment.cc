@@ -351,18 +351,34 @@ bool DiskAssignment::is_saved() const {
   return outstanding_save_count_ == 0 && !save_timer_.is_pending();
 }
 
+void DiskAssignment::request_save(const Disk& disk, Callback<void> callback) {
+  KOBALT_CHECK(disks_by_index_[disk.get_index()] == &disk);
+  const bool is_new = save_callbacks_.emplace(disk.get_index(), std::move(callback)).second;
+  KOBALT_CHECK(is_new);
+}
+
 void DiskAssignment::save_records() {
   save_timer_.cancel();
+  auto callbacks = std::exchange(save_callbacks_, {});
   for (const std::uint16_t index : std::exchange(modified_disks_, {})) {
     if (Disk* disk = disks_by_index_[index]; disk != nullptr && disk->is_serving()) {
       ++outstanding_save_count_;
-      disk->save_record(lifetime_.guard([this](const Result<void>& result) {
-        is_failure_assigned_ &= result.has_value();
-        if (--outstanding_save_count_ == 0) {
-          handle_saved();
-        }
-      }));
+      auto request = callbacks.extract(index);
+      disk->save_record(lifetime_.guard(
+          [this, callback = request ? std::move(request.mapped())
+                                    : Callback<void>()](const Result<void>& result) mutable {
+            if (callback) {
+              callback(result);
+            }
+            is_failure_assigned_ &= result.has_value();
+            if (--outstanding_save_count_ == 0) {
+              handle_saved();
+            }
+          }));
     }
+  }
+  for (auto& [index, callback] : callbacks) {
+    disks_by_index_[index]->save_record(std::move(callback));
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <array>
@@ -65,6 +66,8 @@ class DiskAssignment {
   /// The copy is neither failed nor unverified afterwards.
   void clear_failure(PartitionId partition_id);
 
+  /// Makes the next assign_partitions save the record of `disk`, together with its own changes.
+  void request_save(const Disk& disk, Callback<void> callback);
   /// Whether every change so far is durable.
   [[nodiscard]] bool is_saved() const;
 
@@ -117,6 +120,8 @@ class DiskAssignment {
   /// The indexes of the disks whose record is to be saved, and of those that delete garbage.
   absl::btree_set<std::uint16_t> modified_disks_;
   absl::btree_set<std::uint16_t> collecting_disks_;
+  /// Those of request_save, by disk index.
+  absl::btree_map<std::uint16_t, Callback<void>> save_callbacks_;
   /// Every member has a disk, so the marks of single partitions replace the server-wide one.
   bool is_failure_assigned_ = false;
   std::size_t outstanding_save_count_ = 0;
