@@ -17,3 +17,11 @@ can wait for that disk, which must first resolve the chunk's recent writes.
 
 **Test.** `test_restarted_server_votes_within_3_seconds_while_another_disk_is_slow` is expected to fail in some runs; it did in 1 of 3.
 The delay must be random: a fixed one did not show the wait.
+
+## Less work for the slow disk
+
+A recovery now merges from the fastest member first. A merge whose source took over 20 ms also reads its own versions again before it fetches,
+because that source reports the guests' writes that have reached this server meanwhile.
+
+The test no longer shows the bug with or without these changes: the longest write of 12 runs each was 1.0 to 2.6 s. So their gain is not measured.
+The bug stays open, because the comparison with the slow member still has no bound.

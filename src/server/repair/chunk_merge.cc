@@ -14,6 +14,8 @@ constexpr std::size_t kComparisonCost = 8;
 /// The second step reads at the source while the first writes here.
 constexpr std::size_t kMaxRunningSteps = 2;
 constexpr std::size_t kMaxRunningGuestSteps = 8;
+/// A source that takes longer also reports the guests' writes that have arrived here meanwhile.
+constexpr Duration kMaxOwnImageAge = std::chrono::milliseconds(20);
 
 bool has_version(const BlockTable& layer, const BlockExtent& extent) {
   for (std::uint32_t index = extent.range.first_block; index < extent.range.get_end_block();
@@ -85,19 +87,22 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     }
   }
 
-  void read_own_versions() {
-    get_store().read_layers(request_.key, [next = make_continuation(&ChunkMerge::compare_versions)](
+  void read_own_layers(void (ChunkMerge::*method)(const std::vector<ChunkFragment>&)) {
+    get_store().read_layers(request_.key, [next = make_continuation(method)](
                                               Result<std::vector<ChunkFragment>> layers) mutable {
       next(std::move(layers).map_error(convert_lost_slot_error));
     });
   }
 
+  void read_own_versions() { read_own_layers(&ChunkMerge::compare_versions); }
+
   void compare_versions(const std::vector<ChunkFragment>& own_layers) {
     own_image_ = ChunkImage(own_layers);
-    source_.fetch_versions(own_image_, make_continuation(&ChunkMerge::plan_merge));
+    source_.fetch_versions(own_image_,
+                           make_continuation(&ChunkMerge::plan_merge, context_.loop.get_time()));
   }
 
-  void plan_merge(const ChunkVersions& versions) {
+  void plan_merge(TimePoint own_image_time, const ChunkVersions& versions) {
     source_image_ = ChunkImage(versions.layers, get_layer_map());
     source_seal_ = source_image_.get_seal();
     has_source_lost_slots_ = versions.lost_slots.any();
@@ -107,6 +112,20 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
       is_incomplete_ = true;
     }
     plan_ = own_image_.plan_merge(source_image_);
+    if (!plan_.steps.empty() && context_.loop.get_time() - own_image_time > kMaxOwnImageAge) {
+      read_own_layers(&ChunkMerge::revise_plan);
+    } else {
+      start_plan();
+    }
+  }
+
+  void revise_plan(const std::vector<ChunkFragment>& own_layers) {
+    own_image_ = ChunkImage(own_layers);
+    plan_ = own_image_.plan_merge(source_image_);
+    start_plan();
+  }
+
+  void start_plan() {
     if (request_.space_policy == SpacePolicy::kUseReserveOrOmitData) {
       unasked_ids_ = list_other_members(context_, request_.key);
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <tuple>
 
 #include "protocol/messages/layer_codec.h"
 #include "server/repair/chunk_id.h"
@@ -10,6 +11,9 @@ namespace kobalt {
 namespace {
 
 using namespace std::chrono_literals;
+
+/// Members of similar latency keep the order of their row, which spreads the load.
+constexpr Duration kLatencyResolution = 25ms;
 
 Result<ChunkVersions> decode_inspection(const proto::InspectChunkReply& reply) {
   return decode_layers(Message{to_byte_span(reply.layers())})
@@ -158,15 +162,19 @@ Result<void> ChunkPrecondition::check_unchanged() const {
 }
 
 MemberList list_other_members(const ReplicaContext& context, const ChunkKey& key) {
+  const MemberList row_members = context.get_row(context.locate_chunk(key)).get_members();
   MemberList members;
-  for (const bool is_silent : {false, true}) {
-    for (const ServerId member_id : context.get_row(context.locate_chunk(key)).get_members()) {
-      if (member_id != context.options.server_id &&
-          context.peers.is_silent(member_id) == is_silent) {
-        members.push_back(member_id);
-      }
+  for (const ServerId member_id : row_members) {
+    if (member_id != context.options.server_id) {
+      members.push_back(member_id);
     }
   }
+  std::ranges::sort(members, {}, [&](ServerId member_id) {
+    // A slow peer's first reply is still pending when the others' have arrived.
+    const Duration latency = context.peers.get_latency(member_id);
+    return std::tuple(context.peers.is_silent(member_id), latency == Duration::zero(),
+                      latency / kLatencyResolution, std::ranges::find(row_members, member_id));
+  });
   return members;
 }
 

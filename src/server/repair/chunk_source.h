@@ -61,7 +61,7 @@ class ChunkPrecondition {
   std::uint64_t layer_map_revision_;
 };
 
-/// Returns the members of the chunk's partition without this server, those that answer first.
+/// Returns the members of the chunk's partition without this server, the fastest first.
 MemberList list_other_members(const ReplicaContext& context, const ChunkKey& key);
 
 /// Returns the data of `extent`, which has at most kMaxBlocksPerFetch blocks, from the first other
