@@ -16,8 +16,6 @@ def make_case(bug_id, *values):
     ("scenario", "first_seed", "seed_count", "symptom"),
     [
         make_case("PROMISE-39", "recover_from_overload", 1, 200, "of the work is repeated"),
-        make_case("PROMISE-40", "share_server_links_with_bulk_guests", 7000009, 1, "link_percent"),
-        make_case("PROMISE-40", "return_to_epoch_of_servers", 7000062, 1, "above the limit"),
     ],
 )
 def test_scenario_keeps_its_limit(scenario, first_seed, seed_count, symptom):

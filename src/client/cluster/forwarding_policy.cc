@@ -22,6 +22,7 @@ constexpr std::uint64_t kMinMeasuredBytes = 1U << 20;
 /// A full link gains nearly threefold. A smaller gain may be at other clients' expense.
 constexpr double kMinGain = 2.2;
 constexpr std::uint64_t kMaxFailureCount = 32;
+constexpr Duration kFailureLifetime = 250ms;
 
 }  // namespace
 
@@ -56,6 +57,7 @@ void ForwardingPolicy::record_write(std::uint64_t size_bytes, bool is_link_queue
 }
 
 void ForwardingPolicy::record_failure(TimePoint now) {
+  failure_expiry_time_ = now + kFailureLifetime;
   // A server's death causes only a few failures. If servers cannot reach each other, they continue,
   // and the next trial finds no gain.
   if (phase_ == Phase::kForwarding && ++failure_count_ == kMaxFailureCount) {

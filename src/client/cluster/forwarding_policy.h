@@ -15,6 +15,9 @@ class ForwardingPolicy {
     return (phase_ == Phase::kTrial || phase_ == Phase::kForwarding) && now < phase_end_time_;
   }
 
+  /// Returns whether forwarded data was lost so recently that the next is likely to be lost too.
+  [[nodiscard]] bool has_recent_failure(TimePoint now) const { return now < failure_expiry_time_; }
+
   /// Records a large write that has reached its quorum, and whether the link had a queue.
   void record_write(std::uint64_t size_bytes, bool is_link_queued, TimePoint now);
   /// Records that a member has not received forwarded data.
@@ -31,6 +34,7 @@ class ForwardingPolicy {
   std::uint64_t written_bytes_ = 0;
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t failure_count_ = 0;
+  TimePoint failure_expiry_time_ = TimePoint::min();
   /// Doubles with each trial that finds no gain.
   Duration direct_duration_{};
   double direct_bytes_per_second_ = 0;

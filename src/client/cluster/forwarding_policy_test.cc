@@ -27,5 +27,14 @@ TEST(ForwardingPolicyTest, ForwardsOnlyWhereThatRaisesTheThroughput) {
   EXPECT_EQ(measure_forwarding_share(false, 3), 0);
 }
 
+TEST(ForwardingPolicyTest, FailureExpires) {
+  ForwardingPolicy policy;
+  const TimePoint now(1s);
+  EXPECT_FALSE(policy.has_recent_failure(now));
+  policy.record_failure(now);
+  EXPECT_TRUE(policy.has_recent_failure(now + 100ms));
+  EXPECT_FALSE(policy.has_recent_failure(now + 1s));
+}
+
 }  // namespace
 }  // namespace kobalt

@@ -83,8 +83,9 @@ WriteActions WriteMachine::start_replication(TimePoint now) {
   start_time_ = now;
   WriteActions actions = start_attempt(now);
   // Only the first request to a member is ever forwarded.
-  if ((is_large() && chunks_.cluster.get_forwarding_policy().should_forward(now)) ||
-      chunks_.cluster.get_tuning().forwards_every_write) {
+  if (const ForwardingPolicy& policy = chunks_.cluster.get_forwarding_policy();
+      (is_large() && policy.should_forward(now)) ||
+      (chunks_.cluster.get_tuning().forwards_every_write && !policy.has_recent_failure(now))) {
     select_relay(actions, now);
   }
   return actions;
