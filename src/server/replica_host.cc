@@ -152,6 +152,7 @@ void ReplicaHost::handle_new_epoch() {
         {ErrorCode::kConflict, fmt::format("another process registered as server {}, at {}",
                                            entry->first, entry->second.address)});
   }
+  background_.record_epoch();
   follow_map();
 }
 

@@ -35,6 +35,7 @@ class BackgroundScheduler {
 
   /// Records a guest operation whose request was read at `arrival_time`, and has just finished.
   void record_guest_operation(TimePoint arrival_time, std::size_t size_bytes);
+  void record_epoch() { controller_.record_epoch(loop_.get_time()); }
 
   /// Runs `task` when the rate allows it. It costs as much as transferring `block_count` blocks.
   void submit_work(Urgency urgency, std::size_t block_count, Task task);

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "base/units.h"
 
 namespace kobalt {
 namespace {
@@ -20,10 +21,21 @@ constexpr double kMinTargetSeconds = 0.0025;
 constexpr double kMaxTargetSeconds = 0.1;
 /// The work may add half of the baseline, but no more than this.
 constexpr double kMaxAddedSeconds = 0.001;
-/// The baseline rises faster than it falls, so that most windows of a fluctuating p99 meet it.
-/// A probe is rare, and has the higher weight in both directions.
-constexpr double kBaselineRiseWeight = 0.3;
-constexpr double kBaselineFallWeight = 0.1;
+/// The p99's baseline rises faster than it falls, so that most windows of a fluctuating p99 meet
+/// it. A probe is rare, and has the higher weight in both directions.
+constexpr double kHighBaselineWeight = 0.3;
+constexpr double kLowBaselineWeight = 0.1;
+
+constexpr double kMinMeanTargetSeconds = 0.0004;
+constexpr double kMaxMeanOverBaseline = 1.4;
+/// With fewer operations in a window, the mean fluctuates, and no guest is near its queue depth.
+constexpr std::uint32_t kMinMeanOperationCount = 100;
+/// Guests keep the latency high until their backlog has drained, which must not become the
+/// baseline. So that moves slowly, and toward at most kMaxMeanRise times its value.
+constexpr double kMeanBaselineWeight = 0.045;
+constexpr double kMaxMeanRise = 2;
+constexpr double kMinMeanFactor = 0.5;
+
 /// A baseline that raises the target is measured again after this many windows.
 constexpr std::uint32_t kMaxBaselineAge = 15;
 /// A window at the floor may hold one more piece than the rate pays for.
@@ -37,6 +49,7 @@ constexpr double kIncreaseFactor = 1.15;
 constexpr double kFastIncreaseFactor = 1.3;
 /// A rate far above the used one would take many windows to fall to where it has an effect.
 constexpr double kMinUsedFraction = 0.6;
+constexpr double kMaxRateOverUsed = 1.9;
 constexpr double kUnusedDecreaseFactor = 0.95;
 /// A byte of repair costs no more than a byte of guest I/O, so the floor adds at most this much
 /// load.
@@ -58,7 +71,7 @@ RateController::RateController(std::size_t disk_count)
                      kMaxBytesPerSecondUnderLoad, kMaxBytesPerSecond / 2)),
       floor_bytes_per_second_(min_bytes_per_second_),
       bytes_per_second_(std::max(kInitialBytesPerSecond, min_bytes_per_second_)),
-      baseline_seconds_(kMinTargetSeconds / 2) {}
+      p99_baseline_seconds_(kMinTargetSeconds / 2) {}
 
 void RateController::record_guest_operation(TimePoint now, Duration latency,
                                             std::size_t size_bytes) {
@@ -70,6 +83,7 @@ void RateController::record_guest_operation(TimePoint now, Duration latency,
                             static_cast<unsigned>(microseconds >> (exponent - kMantissaBitCount));
   ++window_.latency_counts[std::min(index, kLatencyBucketCount - 1)];
   ++window_.operation_count;
+  window_.latency_sum += latency;
   window_.guest_bytes += std::max<std::size_t>(size_bytes, kBlockBytes) *
                          (latency > kOverloadedLatency ? kOverloadedWeight : 1);
 }
@@ -81,6 +95,11 @@ void RateController::record_work(TimePoint now, std::size_t size_bytes) {
   }
   last_work_time_ = now;
   window_.work_bytes += size_bytes;
+}
+
+void RateController::record_epoch(TimePoint now) {
+  advance_time(now);
+  window_.has_epoch = true;
 }
 
 double RateController::Window::compute_p99_seconds() const {
@@ -97,9 +116,13 @@ double RateController::Window::compute_p99_seconds() const {
       static_cast<int>(index / kMantissaCount + kMinLatencyBitCount - kMantissaBitCount));
 }
 
-double RateController::get_target_seconds() const {
-  return std::clamp(baseline_seconds_ + std::min(baseline_seconds_ / 2, kMaxAddedSeconds),
+double RateController::get_p99_target_seconds() const {
+  return std::clamp(p99_baseline_seconds_ + std::min(p99_baseline_seconds_ / 2, kMaxAddedSeconds),
                     kMinTargetSeconds, kMaxTargetSeconds);
+}
+
+double RateController::get_mean_target_seconds() const {
+  return std::max(kMaxMeanOverBaseline * mean_baseline_seconds_, kMinMeanTargetSeconds);
 }
 
 void RateController::advance_time(TimePoint now) {
@@ -112,35 +135,72 @@ void RateController::advance_time(TimePoint now) {
   window_ = {now};
 }
 
+double RateController::evaluate_p99(bool is_baseline_window) {
+  const double p99_seconds = window_.compute_p99_seconds();
+  const double p99_over_target = p99_seconds / get_p99_target_seconds();
+  if (is_baseline_window) {
+    // A geometric mean, so that one stall does not hide the work's effect for long.
+    const bool has_high_weight = p99_seconds > p99_baseline_seconds_ || is_probing_;
+    p99_baseline_seconds_ *= std::pow(p99_seconds / p99_baseline_seconds_,
+                                      has_high_weight ? kHighBaselineWeight : kLowBaselineWeight);
+  }
+  if (p99_over_target > 1) {
+    return p99_over_target > 2 ? kFastDecreaseFactor : kDecreaseFactor;
+  }
+  return p99_over_target < 0.5 ? kFastIncreaseFactor : kIncreaseFactor;
+}
+
+double RateController::evaluate_mean(bool is_baseline_window) {
+  // A baseline far below the lowest target would only take longer to rise.
+  const double mean_seconds = std::max(
+      convert_to_seconds(window_.latency_sum) / window_.operation_count, kMinMeanTargetSeconds / 2);
+  if (mean_baseline_seconds_ == 0) {
+    mean_baseline_seconds_ = mean_seconds;
+  }
+  const double factor = get_mean_target_seconds() / mean_seconds;
+  if (is_baseline_window) {
+    const double ratio = std::min(mean_seconds / mean_baseline_seconds_, kMaxMeanRise);
+    const double probe_weight = ratio > 1 ? kLowBaselineWeight : kHighBaselineWeight;
+    mean_baseline_seconds_ *= std::pow(ratio, is_probing_ ? probe_weight : kMeanBaselineWeight);
+  }
+  return std::clamp(factor, kMinMeanFactor, kIncreaseFactor);
+}
+
+void RateController::adjust_rate(double factor, double used_rate) {
+  if (factor < 1) {
+    bytes_per_second_ *= factor;
+  } else if (used_rate > kMinUsedFraction * bytes_per_second_) {
+    bytes_per_second_ = std::min(factor * bytes_per_second_, kMaxRateOverUsed * used_rate);
+  } else if (used_rate < kMinUsedFraction / 2 * bytes_per_second_ &&
+             bytes_per_second_ > kInitialBytesPerSecond) {
+    bytes_per_second_ *= kUnusedDecreaseFactor;
+  }
+}
+
 void RateController::close_window(double seconds) {
   const bool has_guests = window_.operation_count > 0;
   const double max_rate = has_guests ? max_bytes_per_second_under_load_ : kMaxBytesPerSecond;
   const double used_rate = static_cast<double>(window_.work_bytes) / seconds;
-  const double p99_seconds = has_guests ? window_.compute_p99_seconds() : 0;
-  const double p99_over_target = p99_seconds / get_target_seconds();
-  ++baseline_age_;
-  if (has_guests &&
-      (is_probing_ || used_rate <= kMaxBaselineRateOverFloor * floor_bytes_per_second_)) {
-    // A geometric mean, so that one stall does not hide the work's effect for long.
-    baseline_seconds_ *= std::pow(
-        p99_seconds / baseline_seconds_,
-        p99_seconds > baseline_seconds_ || is_probing_ ? kBaselineRiseWeight : kBaselineFallWeight);
-    baseline_age_ = 0;
+  const bool is_steady = has_guests && !window_.has_epoch;
+  const bool is_baseline_window =
+      is_steady &&
+      (is_probing_ || used_rate <= kMaxBaselineRateOverFloor * floor_bytes_per_second_);
+  baseline_age_ = is_baseline_window ? 0 : baseline_age_ + 1;
+  double factor = has_guests ? evaluate_p99(is_baseline_window) : kFastIncreaseFactor;
+  if (window_.operation_count >= kMinMeanOperationCount) {
+    factor = std::min(factor, evaluate_mean(is_baseline_window));
   }
-  if (p99_over_target > 1 && !is_probing_) {
-    bytes_per_second_ *= p99_over_target > 2 ? kFastDecreaseFactor : kDecreaseFactor;
-  } else if (used_rate > kMinUsedFraction * bytes_per_second_ && !is_probing_) {
-    bytes_per_second_ *= p99_over_target < 0.5 ? kFastIncreaseFactor : kIncreaseFactor;
-  } else if (used_rate < kMinUsedFraction / 2 * bytes_per_second_ &&
-             bytes_per_second_ > kInitialBytesPerSecond) {
-    bytes_per_second_ *= kUnusedDecreaseFactor;
+  if (!is_probing_) {
+    adjust_rate(has_guests && window_.has_epoch ? std::min(factor, 1.0) : factor, used_rate);
   }
   const double guest_rate = static_cast<double>(window_.guest_bytes) / seconds;
   floor_bytes_per_second_ =
       std::clamp(kMinShareOfGuestBytes * guest_rate, min_bytes_per_second_, max_rate);
   bytes_per_second_ = std::clamp(bytes_per_second_, floor_bytes_per_second_, max_rate);
-  is_probing_ =
-      has_guests && baseline_age_ >= kMaxBaselineAge && get_target_seconds() > kMinTargetSeconds;
+  is_probing_ = is_steady && baseline_age_ >= kMaxBaselineAge &&
+                (get_p99_target_seconds() > kMinTargetSeconds ||
+                 (window_.operation_count >= kMinMeanOperationCount &&
+                  get_mean_target_seconds() > kMinMeanTargetSeconds));
   check_invariants();
 }
 
@@ -148,7 +208,7 @@ void RateController::check_invariants() const {
   KOBALT_CHECK(min_bytes_per_second_ <= floor_bytes_per_second_ &&
                floor_bytes_per_second_ <= bytes_per_second_ &&
                bytes_per_second_ <= kMaxBytesPerSecond);
-  KOBALT_CHECK(baseline_seconds_ > 0);
+  KOBALT_CHECK(p99_baseline_seconds_ > 0 && mean_baseline_seconds_ >= 0);
 }
 
 }  // namespace kobalt

@@ -13,8 +13,9 @@ constexpr double kMebibyte = 1 << 20;
 
 class RateControllerTest : public testing::Test {
  protected:
-  /// Runs one piece of work and ten guest operations per millisecond, of which 3% take
-  /// `get_tail_latency(work_rate)` and the others 200 us. Returns the mean rate of the work.
+  /// Runs one piece of work and ten guest operations per millisecond, of which one per
+  /// `tail_interval` takes `get_tail_latency(work_rate)` and the others 200 us. Returns the mean
+  /// rate of the work.
   double run_work(Duration duration, const std::function<Duration(double)>& get_tail_latency) {
     double total_bytes = 0;
     for (int index = 0; index < duration / 100us; ++index) {
@@ -24,8 +25,8 @@ class RateControllerTest : public testing::Test {
         controller.record_work(now, static_cast<std::size_t>(work_rate / 1000));
         total_bytes += work_rate / 1000;
       }
-      controller.record_guest_operation(now, index % 33 == 0 ? get_tail_latency(work_rate) : 200us,
-                                        operation_bytes);
+      controller.record_guest_operation(
+          now, index % tail_interval == 0 ? get_tail_latency(work_rate) : 200us, operation_bytes);
     }
     return total_bytes / std::chrono::duration<double>(duration).count();
   }
@@ -40,6 +41,7 @@ class RateControllerTest : public testing::Test {
   }
 
   TimePoint now;
+  int tail_interval = 33;
   std::size_t operation_bytes = kBlockBytes;
   double max_work_rate = RateController::kMaxBytesPerSecond;
   RateController controller;
@@ -115,7 +117,41 @@ TEST_F(RateControllerTest, RateStaysNearWhatTheWorkUses) {
   max_work_rate = 100 * kMebibyte;
   run_work(10s, 1ms);
   EXPECT_GT(controller.get_bytes_per_second(), max_work_rate);
-  EXPECT_LT(controller.get_bytes_per_second(), 2.2 * max_work_rate);
+  EXPECT_LT(controller.get_bytes_per_second(), 2 * max_work_rate);
+}
+
+TEST_F(RateControllerTest, MeanLimitsTheRateAlthoughTheP99MeetsItsTarget) {
+  const auto get_latency = [](double work_rate) {
+    return 1ms + compute_added_latency(work_rate) / 8;
+  };
+  tail_interval = 1;
+  max_work_rate = 0;
+  run_work(2s, get_latency);
+  max_work_rate = RateController::kMaxBytesPerSecond;
+  run_work(2s, get_latency);
+  EXPECT_NEAR(run_work(10s, get_latency), 160 * kMebibyte, 20 * kMebibyte);
+}
+
+TEST_F(RateControllerTest, BacklogOfGuestsKeepsTheRateAtTheFloorForASecond) {
+  tail_interval = 1;
+  run_work(4s, 500us);
+  run_work(300ms, 2ms);
+  EXPECT_LT(run_work(1s, 2ms), 2 * RateController::kMinBytesPerSecond);
+  run_work(8s, 2ms);
+  EXPECT_GT(run_work(2s, 2ms), 0.9 * RateController::kMaxBytesPerSecondUnderLoad);
+}
+
+TEST_F(RateControllerTest, EpochsRaiseNeitherTheRateNorTheTarget) {
+  for (int index = 0; index < 50; ++index) {
+    controller.record_epoch(now);
+    run_work(40ms, index < 25 ? 200us : 5ms);
+    EXPECT_LE(controller.get_bytes_per_second(), RateController::kInitialBytesPerSecond);
+  }
+  const auto get_latency = [](double work_rate) {
+    return 500us + compute_added_latency(work_rate);
+  };
+  run_work(1s, get_latency);
+  EXPECT_LT(run_work(1s, get_latency), 115 * kMebibyte);
 }
 
 }  // namespace
