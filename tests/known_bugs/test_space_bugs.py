@@ -110,7 +110,7 @@ def test_server_with_two_disks_catches_up_on_a_full_cluster(start_cluster):
     handle = create_written_volume(cluster, size_bytes, written_bytes=shared_bytes)
     cluster.run_kobalt("snapshot", "create", "disk@base")
     cluster.wait_until_healthy()
-    cluster.stop_processes("server-4")
+    cluster.stop_processes("server-3")
 
     def repeat_until_refused(start_request, offsets_in_chunk):
         """Ends at the first offset that fails with ENOSPC in every chunk."""
@@ -130,6 +130,6 @@ def test_server_with_two_disks_catches_up_on_a_full_cluster(start_cluster):
     repeat_until_refused(
         lambda offset: handle.aio_trim(512, offset), range(0, shared_bytes, BLOCK_BYTES)
     )
-    cluster.start_processes("server-4")
+    cluster.start_processes("server-3")
     process = cluster.run_kobalt("wait", "--healthy", "--timeout=30s", check=False)
-    check_symptom_absent(process.returncode == 0, "server-4 does not catch up")
+    check_symptom_absent(process.returncode == 0, "server-3 does not catch up")
