@@ -113,10 +113,10 @@ void handle_registration(Leader& leader, proto::RegisterServerRequest request,
 
 void handle_stop(Leader& leader, proto::StopServerRequest request, Responder responder) {
   // Rule R15. A registration that is in the log has consumed the stop, and blocks other changes.
-  const proto::ServerRecord* pending =
+  const proto::ServerRecord* pending_record =
       leader.get_pipeline().find_pending_record(request.server_id());
   const bool is_consumed =
-      pending != nullptr && pending->min_stop_incarnation() > request.incarnation();
+      pending_record != nullptr && pending_record->min_stop_incarnation() > request.incarnation();
   if (request.is_retraction()) {
     if (leader.get_quorum().get_outage().empty()) {
       responder.send_error({ErrorCode::kConflict, "the monitors can register the server"});
