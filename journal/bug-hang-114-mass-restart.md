@@ -31,6 +31,10 @@ A recovering server keeps its connections for 60 s, since most sources are still
 A disk was slow after one late operation every five seconds. It now needs 8 s more with evidence than without. None of these runs moved a
 partition or named a disk, with or without that change, so only the scenario `keep_occasionally_slow_disk` shows it.
 
+Dead monitors look like starved ones, so they lengthen the interval 51 times. That is nothing on idle cores, but by computation a
+server among 400 whose timers are 0.3 ms late then needs about two minutes for its comparisons. Merges that guests wait for are not paced.
+Ignoring a long silence was not tried: the monitors were silent for minutes in the collapse too.
+
 ## Wrong guesses
 
 - **The lateness of timers measures the depth of the run queue.** By the rate of comparisons it stayed near 1.4 ms on saturated cores. The
