@@ -127,7 +127,10 @@ void ChunkRouter::update_policy(TimePoint now) {
       loads[index] = (*busy_times_[index] - *previous_times[index]) / elapsed;
     }
   }
-  if (const std::optional<std::size_t> helper = policy_.update_helpers(loads, operation_rate)) {
+  const bool may_add_helper = now >= host_->get_last_spread_time() + SpreadPolicy::kInterval;
+  if (const std::optional<std::size_t> helper =
+          policy_.update_helpers(loads, operation_rate, may_add_helper)) {
+    host_->record_spread(now);
     spdlog::debug("volume '{}' has helper_count={}", chunks_.attachment.name,
                   policy_.get_helper_count());
     batches_[*helper].map_update = chunks_.cluster.get_map_history().encode_update(0);

@@ -26,6 +26,10 @@ class ShardHost {
   [[nodiscard]] ClientGroup& get_group() const { return group_; }
   [[nodiscard]] std::size_t get_member_index() const { return member_index_; }
 
+  /// When any volume of this member last got a helper.
+  [[nodiscard]] TimePoint get_last_spread_time() const { return last_spread_time_; }
+  void record_spread(TimePoint now) { last_spread_time_ = now; }
+
   RouterId add_router(ResultHandler handler);
   /// Later results are dropped. Must not be called inside the router's handler.
   void remove_router(RouterId router_id) { result_handlers_.erase(router_id); }
@@ -46,6 +50,7 @@ class ShardHost {
   OperationDriver::Pools& pools_;
   ServerPool& servers_;
   std::size_t member_index_;
+  TimePoint last_spread_time_ = TimePoint::min();
   RouterId last_router_id_ = 0;
   std::map<RouterId, ResultHandler> result_handlers_;
   std::map<ShardKey, Shard> shards_;

@@ -13,7 +13,8 @@ constexpr double kIdleLoad = 0.5;
 }  // namespace
 
 std::optional<std::size_t> SpreadPolicy::update_helpers(std::span<const double> loads,
-                                                        double operation_rate) {
+                                                        double operation_rate,
+                                                        bool may_add_helper) {
   if (mode_ != SpreadMode::kByLoad) {
     return mode_ == SpreadMode::kRotating ? rotate_helpers(loads.size()) : std::nullopt;
   }
@@ -28,9 +29,13 @@ std::optional<std::size_t> SpreadPolicy::update_helpers(std::span<const double> 
   const auto busiest =
       std::ranges::max_element(helpers_, {}, [&](std::size_t helper) { return loads[helper]; });
   const bool is_helper_saturated = !helpers_.empty() && loads[*busiest] >= kSaturatedLoad;
-  const bool needs_helper = home_load >= kSaturatedLoad ? helpers_.size() < 2 : is_helper_saturated;
-  if (needs_helper && operation_rate >= kMinOperationRate && helpers_.size() < kMaxHelperCount) {
-    if (const std::optional<std::size_t> helper = find_idle_thread(loads)) {
+  // Beside an idle helper, the home thread is saturated by other volumes.
+  const bool can_relieve_home =
+      helpers_.empty() || (helpers_.size() == 1 && loads[*busiest] >= kIdleLoad);
+  const bool needs_helper = home_load >= kSaturatedLoad ? can_relieve_home : is_helper_saturated;
+  if (needs_helper && may_add_helper && operation_rate >= kMinOperationRate &&
+      helpers_.size() < kMaxHelperCount) {
+    if (const std::optional<std::size_t> helper = find_idle_thread(loads, 0)) {
       return helpers_.emplace_back(*helper);
     }
   }
@@ -44,7 +49,7 @@ std::optional<std::size_t> SpreadPolicy::update_helpers(std::span<const double> 
 }
 
 std::optional<std::size_t> SpreadPolicy::rotate_helpers(std::size_t thread_count) {
-  if (const auto helper = find_idle_thread(std::vector<double>(thread_count))) {
+  if (const auto helper = find_idle_thread(std::vector<double>(thread_count), seed_)) {
     return helpers_.emplace_back(*helper);
   }
   helpers_.clear();
@@ -52,9 +57,10 @@ std::optional<std::size_t> SpreadPolicy::rotate_helpers(std::size_t thread_count
   return std::nullopt;
 }
 
-std::optional<std::size_t> SpreadPolicy::find_idle_thread(std::span<const double> loads) const {
+std::optional<std::size_t> SpreadPolicy::find_idle_thread(std::span<const double> loads,
+                                                          std::size_t first_index) const {
   for (std::size_t offset = 0; offset < loads.size(); ++offset) {
-    const std::size_t index = (seed_ + offset) % loads.size();
+    const std::size_t index = (first_index + offset) % loads.size();
     if (index != home_index_ && loads[index] < kIdleLoad &&
         std::ranges::count(helpers_, index) == 0) {
       return index;

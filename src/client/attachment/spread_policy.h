@@ -20,7 +20,7 @@ enum class SpreadMode : std::uint8_t {
 
 /// Chooses the threads that serve one volume. A volume gets a *helper* when a thread of its own has
 /// no idle time left, because below that point more threads only make smaller batches. It loses one
-/// when the others could do all the work.
+/// when the others could do all the work. All volumes prefer the same helpers, for the same reason.
 class SpreadPolicy {
  public:
   static constexpr Duration kInterval = std::chrono::milliseconds(100);
@@ -30,12 +30,14 @@ class SpreadPolicy {
   /// Each such number of transferred blocks counts as one more operation.
   static constexpr std::size_t kBlocksPerOperation = 4;
 
-  /// `home_index` is the volume's own thread. `seed` makes volumes prefer different helpers.
+  /// `home_index` is the volume's own thread. `seed` orders the helpers of SpreadMode::kRotating.
   SpreadPolicy(std::size_t home_index, SpreadMode mode, std::size_t seed)
       : home_index_(home_index), mode_(mode), seed_(seed) {}
 
   /// `loads` has each thread's busy fraction of the last interval. Returns any new helper.
-  std::optional<std::size_t> update_helpers(std::span<const double> loads, double operation_rate);
+  /// `may_add_helper` is false if `loads` does not yet show the effect of another volume's helper.
+  std::optional<std::size_t> update_helpers(std::span<const double> loads, double operation_rate,
+                                            bool may_add_helper);
 
   [[nodiscard]] std::size_t get_helper_count() const { return helpers_.size(); }
 
@@ -50,7 +52,8 @@ class SpreadPolicy {
 
  private:
   std::optional<std::size_t> rotate_helpers(std::size_t thread_count);
-  [[nodiscard]] std::optional<std::size_t> find_idle_thread(std::span<const double> loads) const;
+  [[nodiscard]] std::optional<std::size_t> find_idle_thread(std::span<const double> loads,
+                                                            std::size_t first_index) const;
 
   std::size_t home_index_;
   SpreadMode mode_;

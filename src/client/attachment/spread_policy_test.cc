@@ -11,10 +11,10 @@ class SpreadPolicyTest : public ::testing::Test {
  protected:
   std::optional<std::size_t> report_loads(const std::vector<double>& loads,
                                           double rate = kMinRate) {
-    return policy.update_helpers(loads, rate);
+    return policy.update_helpers(loads, rate, true);
   }
 
-  SpreadPolicy policy{0, SpreadMode::kByLoad, 0};
+  SpreadPolicy policy{0, SpreadMode::kByLoad, 2};
 };
 
 TEST_F(SpreadPolicyTest, OnlyBusyVolumeOnSaturatedThreadGetsIdleHelper) {
@@ -29,6 +29,17 @@ TEST_F(SpreadPolicyTest, AddsNoHelperOnceTheGuestSideIsTheLimit) {
   report_loads({1, 1, 0, 0});
   EXPECT_EQ(report_loads({1, 1, 1, 0}), std::nullopt);
   EXPECT_EQ(report_loads({0.6, 1, 1, 0}), 3U);
+}
+
+TEST_F(SpreadPolicyTest, WaitsForEffectOfAnotherVolumesHelperAndThenSharesIt) {
+  EXPECT_EQ(policy.update_helpers(std::vector{1.0, 0.0, 0.0}, kMinRate, false), std::nullopt);
+  EXPECT_EQ(report_loads({1, 0.2, 0}), 1U);
+}
+
+TEST_F(SpreadPolicyTest, AddsSecondHelperOnlyWhenTheFirstIsBusy) {
+  report_loads({1, 0, 0});
+  EXPECT_EQ(report_loads({1, 0.2, 0}), std::nullopt);
+  EXPECT_EQ(report_loads({1, 0.6, 0}), 2U);
 }
 
 TEST_F(SpreadPolicyTest, ReturnsToHomeThreadWhenLoadFallsOrHelperIsBusier) {
