@@ -4,7 +4,6 @@ import argparse
 import contextlib
 import json
 import multiprocessing
-import os
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -124,8 +123,8 @@ def flood_volume(uri: str, request_name: str) -> None:
 
 
 def measure_neighbour(options: argparse.Namespace, cluster: Cluster) -> None:
-    """Volumes go to the gateway's threads in turn, so the first and the last share one."""
-    names = ["guest", *(f"quiet-{index}" for index in range(min(8, os.cpu_count() or 1)))]
+    """Volumes go to at most three threads in turn, so the first and the last share one."""
+    names = ["guest", *(f"quiet-{index}" for index in range(6))]
     for name in names[1:]:
         cluster.create_volume(name, VOLUME_SIZE)
     busy_uri, *_, quiet_uri = map(cluster.attach_volume, names)

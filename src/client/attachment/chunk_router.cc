@@ -98,7 +98,7 @@ bool ChunkRouter::route_chunk(ChunkIndex chunk_index, std::size_t block_count, b
   if (host_ == nullptr || chunks_.attachment.is_fenced) {
     return false;
   }
-  operation_count_ += 1 + block_count / SpreadPolicy::kBlocksPerOperation;
+  operation_count_ += SpreadPolicy::count_operations(block_count);
   if (const TimePoint now = driver_.get_loop().get_time();
       now >= update_time_ + SpreadPolicy::kInterval) {
     update_policy(now);

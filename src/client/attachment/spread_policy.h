@@ -25,10 +25,16 @@ class SpreadPolicy {
  public:
   static constexpr Duration kInterval = std::chrono::milliseconds(100);
   static constexpr std::size_t kMaxHelperCount = 4;
-  /// A volume with fewer operations per second gets no helper.
-  static constexpr double kMinOperationRate = 5000;
-  /// Each such number of transferred blocks counts as one more operation.
-  static constexpr std::size_t kBlocksPerOperation = 4;
+  /// A volume with fewer operations per second gets no helper. A thread that many such volumes
+  /// saturate sends large batches, which halve the cost of a request in the gateway.
+  static constexpr double kMinOperationRate = 25000;
+
+  /// Returns the number of operations that a request counts as. A large one gains most from a
+  /// helper, because passing it to another thread costs no more than passing a small one.
+  [[nodiscard]] static constexpr std::size_t count_operations(std::size_t block_count) {
+    constexpr std::size_t kMinLargeBlockCount = 4;
+    return 1 + (block_count >= kMinLargeBlockCount ? 2 * block_count : 0);
+  }
 
   /// `home_index` is the volume's own thread. `seed` orders the helpers of SpreadMode::kRotating.
   SpreadPolicy(std::size_t home_index, SpreadMode mode, std::size_t seed)

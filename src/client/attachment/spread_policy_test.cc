@@ -24,6 +24,11 @@ TEST_F(SpreadPolicyTest, OnlyBusyVolumeOnSaturatedThreadGetsIdleHelper) {
   EXPECT_EQ(report_loads({1, 0.7, 0.1}), 2U);
 }
 
+TEST_F(SpreadPolicyTest, ModerateRateGetsHelperOnlyWithLargeRequests) {
+  EXPECT_EQ(report_loads({1, 0}, 15000.0 * SpreadPolicy::count_operations(1)), std::nullopt);
+  EXPECT_EQ(report_loads({1, 0}, 1000.0 * SpreadPolicy::count_operations(16)), 1U);
+}
+
 TEST_F(SpreadPolicyTest, AddsNoHelperOnceTheGuestSideIsTheLimit) {
   report_loads({1, 0, 0, 0});
   report_loads({1, 1, 0, 0});
