@@ -29,8 +29,8 @@ UNEQUAL_JOBS = (
     GuestJob("64K reads", sizes="64K", read_percent=100, depth=32),
     GuestJob("1M reads", sizes="1M", read_percent=100),
 )
-# A gateway assigns its volumes to this many threads in rotation.
-GATEWAY_THREAD_COUNT = 8
+# A gateway assigns its volumes in rotation to a number of threads that divides this one.
+GATEWAY_THREAD_COUNT = 6
 
 
 def get_disk_bytes(group: JsonObject) -> int:
