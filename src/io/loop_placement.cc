@@ -11,12 +11,14 @@ using Indexes = std::vector<std::size_t>;
 
 /// The weight of a sample in the moving average of a loop's load.
 constexpr double kSampleWeight = 0.5;
-/// A saturated thread causes another one only above this mean load of all threads.
+/// A third or later thread is added only above this mean load of all threads.
 constexpr double kMinMeanSplitLoad = 0.75;
 /// Loops are merged if the threads' mean load then stays below this.
 constexpr double kMergedLoad = 0.6;
 /// The same on a machine without spare cores. Larger batches and fewer wake-ups reduce the load.
 constexpr double kMergedLoadWithoutSpareCores = 1.1;
+/// That limit applies only to cycles below this, so that the merged threads are not overloaded.
+constexpr Duration kMaxMergedCycleDuration = std::chrono::milliseconds(1);
 /// This many threads need no spare cores.
 constexpr std::size_t kUnconditionalThreadCount = 2;
 /// A split must reduce the highest load to this fraction, because it costs cache misses.
@@ -87,23 +89,24 @@ bool LoopPlacement::record_sample(std::span<const double> loop_loads,
   window_cycle_duration_ +=
       std::ranges::max(threads, {}, &ThreadSample::cycle_duration).cycle_duration /
       kMergeSampleCount;
-  const bool is_overloaded = has_thread_above(
-      threads, {kOverloadedLoad,
-                threads.size() == 1 ? kOverloadedSingleCycleDuration : kOverloadedCycleDuration});
-  const bool is_saturated = has_thread_above(threads, {kSaturatedLoad, kSaturatedCycleDuration});
-  saturated_sample_count_ = is_overloaded || is_saturated ? saturated_sample_count_ + 1 : 0;
-  overloaded_sample_count_ = is_overloaded ? overloaded_sample_count_ + 1 : 0;
+  const std::size_t count = get_thread_count();
+  const bool is_saturated =
+      has_thread_above(threads, {kSaturatedLoad, kSaturatedCycleDuration}) ||
+      (count == 1 &&
+       has_thread_above(threads, {kSingleSaturatedLoad, kSingleSaturatedCycleDuration}));
+  saturated_sample_count_ = is_saturated ? saturated_sample_count_ + 1 : 0;
+  const bool is_window_complete = ++window_sample_count_ == kMergeSampleCount;
   Assignment assignment = thread_indexes_;
-  if (saturated_sample_count_ >= kSplitSampleCount) {
-    const std::size_t count = get_thread_count();
+  if (is_window_complete && window_cycle_duration_ > kOverloadedCycleDuration &&
+      are_threads_busy(window_loads_)) {
+    assignment = plan_split(max_thread_count_);
+  } else if (saturated_sample_count_ >= kSplitSampleCount) {
     const bool may_add_threads =
-        overloaded_sample_count_ >= kSplitSampleCount ||
-        ((has_spare_cores || count < kUnconditionalThreadCount) &&
-         sum_loads(recent_loads_) > kMinMeanSplitLoad * static_cast<double>(count));
+        count < kUnconditionalThreadCount || (has_spare_cores && are_threads_busy(recent_loads_));
     assignment = plan_split(may_add_threads ? max_thread_count_ : count);
   }
   const bool has_added_threads = assignment.back() > thread_indexes_.back();
-  if (has_added_threads || ++window_sample_count_ == kMergeSampleCount) {
+  if (has_added_threads || is_window_complete) {
     if (!has_added_threads) {
       assignment = plan_merge(has_spare_cores).value_or(assignment);
     }
@@ -114,9 +117,13 @@ bool LoopPlacement::record_sample(std::span<const double> loop_loads,
   if (assignment == thread_indexes_) {
     return false;
   }
-  saturated_sample_count_ = overloaded_sample_count_ = 0;
+  saturated_sample_count_ = 0;
   thread_indexes_ = std::move(assignment);
   return true;
+}
+
+bool LoopPlacement::are_threads_busy(std::span<const double> loop_loads) const {
+  return sum_loads(loop_loads) > kMinMeanSplitLoad * static_cast<double>(get_thread_count());
 }
 
 LoopPlacement::Assignment LoopPlacement::plan_split(std::size_t max_thread_count) const {
@@ -135,7 +142,7 @@ std::optional<LoopPlacement::Assignment> LoopPlacement::plan_merge(bool has_spar
     return static_cast<std::size_t>(sum_loads(window_loads_) / mean_load) + 1;
   };
   std::size_t count = count_threads(kMergedLoad);
-  if (!has_spare_cores && 2 * window_cycle_duration_ < kOverloadedCycleDuration) {
+  if (!has_spare_cores && window_cycle_duration_ < kMaxMergedCycleDuration) {
     count = std::min(
         count, std::max(count_threads(kMergedLoadWithoutSpareCores), kUnconditionalThreadCount));
   }

@@ -23,13 +23,13 @@ class LoopPlacement {
   /// with short cycles absorbs more requests by forming larger batches.
   static constexpr double kSaturatedLoad = 0.85;
   static constexpr Duration kSaturatedCycleDuration = std::chrono::microseconds(250);
-  /// A thread is *overloaded* if it exceeds both. Its load may be lower because it waits for a
-  /// core.
-  static constexpr double kOverloadedLoad = 0.65;
-  static constexpr Duration kOverloadedCycleDuration = std::chrono::milliseconds(2);
-  /// The same for a single thread. A second one adds little to the cost of a request.
-  static constexpr Duration kOverloadedSingleCycleDuration = std::chrono::microseconds(500);
-  /// The consecutive samples with a saturated or overloaded thread that cause a split.
+  /// The limits of a single thread, because a second one adds little to the cost of a request.
+  static constexpr double kSingleSaturatedLoad = 0.65;
+  static constexpr Duration kSingleSaturatedCycleDuration = std::chrono::microseconds(500);
+  /// Busy threads are *overloaded* if their longest cycles exceed this for a whole window of
+  /// kMergeSampleCount samples, on average. One preemption does not have that effect.
+  static constexpr Duration kOverloadedCycleDuration = std::chrono::microseconds(1500);
+  /// The consecutive samples with a saturated thread that cause a split.
   static constexpr int kSplitSampleCount = 2;
   /// Loops are merged if their mean loads over this many samples fit on fewer threads.
   static constexpr int kMergeSampleCount = 20;
@@ -62,6 +62,8 @@ class LoopPlacement {
   /// A thread index for each loop.
   using Assignment = std::vector<std::size_t>;
 
+  /// Returns whether the threads' mean load justifies another one.
+  [[nodiscard]] bool are_threads_busy(std::span<const double> loop_loads) const;
   [[nodiscard]] Assignment plan_split(std::size_t max_thread_count) const;
   [[nodiscard]] std::optional<Assignment> plan_merge(bool has_spare_cores) const;
 
@@ -74,7 +76,6 @@ class LoopPlacement {
   /// Likewise, for the longest cycle duration of each sample.
   Duration window_cycle_duration_{};
   int saturated_sample_count_ = 0;
-  int overloaded_sample_count_ = 0;
   int window_sample_count_ = 0;
 };
 

@@ -71,6 +71,14 @@ TEST_F(LoopPlacementTest, AddsAThirdThreadOnlyWithSpareCoresOrUnderOverload) {
   EXPECT_EQ(record_samples(100, double_loads, 3ms).back(), 2);
 }
 
+TEST_F(LoopPlacementTest, ShortPreemptionsAddNoThirdThread) {
+  has_spare_cores = false;
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_EQ(record_samples(LoopPlacement::kMergeSampleCount - 3, double_loads, 500us).back(), 1);
+    EXPECT_EQ(record_samples(3, double_loads, 4ms).back(), 1);
+  }
+}
+
 TEST_F(LoopPlacementTest, UsesNoMoreThanTheMaximumThreadCount) {
   EXPECT_EQ(record_samples(100, {0.5, 0.5, 0.5, 0.5, 0.9}, 1ms), (Indexes{0, 0, 1, 1, 2}));
 }
