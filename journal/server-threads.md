@@ -160,3 +160,73 @@ turn when that loop's thread sleeps, which leaves two.
 
 `PollingPolicy` compared the machine's runnable threads with the process's allowed cores, so a pinned thread never polled. A
 confined thread now also polls if it was not preempted in the last 20 ms.
+
+## Few saturated threads
+
+The bound loops above still spent 47 µs per I/O in the main job, on five threads per server that were half idle. `perf` had 11% in
+`finish_task_switch` and 8% in the unlocks that follow a wake-up. This series switched variants at run time in one cluster: six
+servers, three gateways and 36 guests at depth 16, TLS on tmpfs, 1.5 s per cell, on an idle virtual machine with 32 AMD EPYC cores.
+Cells that were repeated differ by up to 5% in rate, and by a factor of two in the p99.
+
+| Threads per server | 4 KiB peak | Servers' CPU per I/O, µs | Sleeps per I/O | p99 at 170,000 IOPS, ms | Mixed peak |
+|---|---|---|---|---|---|
+| The rule "65%, 500 µs": 5 to 7 | 266,000 and 270,000 | 47 and 48 | 0.30 | 4.0 and 6.7 | 57,000 |
+| The same, and a thread runs the next loop if its owner sleeps | 299,000 | 43 | 0.18 | 2.4 | 58,000 |
+| The same, whatever its owner does | 269,000 | 50 | 0.15 | 4.8 | 61,000 |
+| 1 | 186,000 and 226,000 | 32 and 27 | 0 | 11.8 and 2.8 | |
+| 2, each with half of the connections and one disk | 333,000 to 338,000 | 34 | 0 | 3.7 to 5.2; 1.6 with 300 µs of polling | 53,000 |
+| 2, one for the connections and one for the disks | 266,000 to 329,000 | 30 to 34 | 0.02 | 1.5 to 2.4 | |
+| 3 | 258,000 to 278,000 | 43 to 48 | 0.10 to 0.18 | 9.7 to 10.7 | 67,000 |
+| 4 | 235,000 and 276,000 | 56 and 43 | 0.24 and 0.15 | 10.5 and 6.4 | 59,000 to 61,000 |
+
+With two threads the cluster and its guests used 28 of the 32 cores. A third thread then only waited for a core and made the batches
+smaller. So the best count depends on the machine's idle time, which the rule now reads. Its second criterion, long cycles,
+is for a machine that other processes fill: cycles are measured in elapsed time, so preemption lengthens them.
+
+### The new rule
+
+On another such machine, with the gateways' first changes to polling and helpers, and with overload defined as two samples with cycles of over 2 ms:
+
+| Variant | 4 KiB peak | p99 at 200,000 IOPS, ms | Mixed peak |
+|---|---|---|---|
+| The rule: 3 busy threads at 4 KiB, 5 or 6 at mixed sizes | 292,000 to 325,000 (five runs) | 2.2 and 3.5 | 61,000 and 62,000 |
+| The rule, but an idle thread runs no loop of a busy one | 314,000 and 323,000 | 3.4 and 4.0 | 61,000 |
+| The rule, without the limit of 250 µs per turn | 331,000 | 2.9 | 62,000 |
+| The rule, and a turn prefetches the state of its next tasks (dropped) | 315,000 and 338,000 | 2.3 and 5.0 | |
+| Always 2 threads; the same without running a busy thread's loops | 353,000; 326,000 | 3.7; 6.4 | |
+| Always 3 threads; likewise | 295,000; 295,000 | 10.0; 15.7 | 69,000; 63,000 |
+
+`bench/main_job --workload 4k` peaked at 315,000 with 36.6 + 45.1 µs per I/O. At 252,000 IOPS its worst second's p99 was 38 ms before the kill and 319 ms
+after it. `bench/server_threads --duration 1s --repeats 1` gave four threads 2.74 times the rate of one at 4 KiB, and 3.04 times at mixed sizes; the
+documented 3.48 and 2.80 are from another machine.
+
+The rule still used more threads than the best fixed count. The likely cause is that one preemption makes two samples overloaded, so overload is now
+judged over 100 ms. That last change was not timed, and no version of the rule was compared with the old one on a machine that other processes fill.
+
+### Wrong guesses
+
+- **That the hand-offs were the cost.** With two saturated threads, running a request to completion on one of them changed nothing
+  (333,000 without, 337,000 with). It helps only while there are too many threads.
+- **That a server on one thread takes 16 µs.** That figure came from four connections at depth 64. In the main job it takes 27 to 32.
+- **That pauses of 150 µs would form batches.** Saturated threads have none, and at 170,000 IOPS the pauses saved 1 µs.
+
+### Long turns
+
+Turns of over 500 µs of CPU time were logged and matched with `perf` samples, at 40,000 IOPS on three servers for 5 to 6 s.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A sweep resolved and flushed 32 chunks at once, and on tmpfs also read their pages. | Two chunks per step, with the loop's events in between | 35 turns, up to 1.8 ms | 2 turns of 0.55 ms |
+| At mixed sizes, a turn ran all queued writes. | It stops after 250 µs. | 584 turns, up to 2.0 ms | 278, up to 1.2 ms |
+
+One request of 1 MiB still takes about 0.5 ms on tmpfs, where the loop itself copies it. Two turns per run of up to 2.7 ms were
+entirely in the kernel, and are unexplained. Neither change affected the peak (270,000 and 267,000).
+
+### What is left
+
+With two threads no function of Kobalt has over 1.2% at 4 KiB. On an Intel machine the kernel has 35%, of which tmpfs 15 and TCP 13; the store
+22%; TLS, checksums and copies 14%; the rules and RPC 14%; the queues between loops 7%; callback wrappers and the allocator 7%. At mixed sizes on the AMD
+machine, decryption has 18%, the kernel's copies 13%, `memmove` 6% and CRC32C 6%.
+
+An aged read of 1 MiB spends 11% of the server's time on copying blocks from the device's order into the reply's. A vectored read would
+avoid that, and was not built. Mapping a tmpfs file would save up to 15%, and was rejected because no disk would gain.
