@@ -32,6 +32,10 @@ The rate also follows the mean, whose baseline moves by 4.5% of the difference p
 A limit of 1.25 times a baseline that fell faster than it rose held the rate at its floor on a busy machine, where the fixed 150 MB/s had
 done little harm. The limit is therefore 1.4, with equal weights. **That combination has not run on an idle machine.**
 
+Six servers with ten emulated disks and 5,000 IOPS each rebuilt at only 31 MB/s per survivor on a busy machine, with a p99 of 9 ms. Their windows'
+means varied from 0.2 to 0.9 ms and their p99s from 0.7 to 5 ms, without a relation to the rate. Only four operations were in progress, so no guest
+could have queued. The mean now counts only from eight on. That case was not measured again, nor with the old controller.
+
 An increase of 30% from a use of 60% let the rate reach 2.17 times what the work uses. It now stops at 1.9 times.
 
 ## The epochs (open)

@@ -28,7 +28,9 @@ constexpr double kLowBaselineWeight = 0.1;
 
 constexpr double kMinMeanTargetSeconds = 0.0004;
 constexpr double kMaxMeanOverBaseline = 1.4;
-/// With fewer operations in a window, the mean fluctuates, and no guest is near its queue depth.
+/// With fewer operations in progress on average, no guest is near its queue depth.
+constexpr double kMinConcurrency = 8;
+/// With fewer operations in a window, the mean fluctuates.
 constexpr std::uint32_t kMinMeanOperationCount = 100;
 /// Guests keep the latency high until their backlog has drained, which must not become the
 /// baseline. So that moves slowly, and toward at most kMaxMeanRise times its value.
@@ -157,7 +159,9 @@ double RateController::evaluate_mean(bool is_baseline_window) {
   if (mean_baseline_seconds_ == 0) {
     mean_baseline_seconds_ = mean_seconds;
   }
-  const double factor = get_mean_target_seconds() / mean_seconds;
+  const double min_target_seconds =
+      kMinConcurrency * convert_to_seconds(kWindow) / window_.operation_count;
+  const double factor = std::max(get_mean_target_seconds(), min_target_seconds) / mean_seconds;
   if (is_baseline_window) {
     const double ratio = std::min(mean_seconds / mean_baseline_seconds_, kMaxMeanRise);
     const double probe_weight = ratio > 1 ? kLowBaselineWeight : kHighBaselineWeight;

@@ -132,6 +132,12 @@ TEST_F(RateControllerTest, MeanLimitsTheRateAlthoughTheP99MeetsItsTarget) {
   EXPECT_NEAR(run_work(10s, get_latency), 160 * kMebibyte, 20 * kMebibyte);
 }
 
+TEST_F(RateControllerTest, MeanOfFewConcurrentOperationsDoesNotLimitTheRate) {
+  tail_interval = 1;
+  run_work(4s, 200us);
+  EXPECT_GT(run_work(1s, 700us), 0.9 * RateController::kMaxBytesPerSecondUnderLoad);
+}
+
 TEST_F(RateControllerTest, BacklogOfGuestsKeepsTheRateAtTheFloorForASecond) {
   tail_interval = 1;
   run_work(4s, 500us);
