@@ -73,8 +73,11 @@ def test_snapshot_of_the_base_does_not_block_the_deletion_of_its_volume(cluster)
     cluster.run_kobalt("snapshot", "delete", "restored@tuesday")
     cluster.run_kobalt("volume", "clone", "restored@monday", "clone")
     assert "has snapshots" in cluster.run_refused("volume", "delete", "restored")
-    for name in ("clone", "restored"):
-        cluster.run_kobalt("volume", "delete", name)
+    cluster.run_kobalt("volume", "delete", "clone")
+    cluster.attach_volume("restored@monday")
+    assert "has snapshots" in cluster.run_refused("volume", "delete", "restored")
+    cluster.run_kobalt("volume", "detach", "restored@monday")
+    cluster.run_kobalt("volume", "delete", "restored")
 
 
 def test_killed_raw_import_leaves_no_usable_volume(cluster):

@@ -37,7 +37,8 @@ bool is_internal_snapshot_name(const std::string& name) {
 bool prevents_deletion(const proto::SnapshotRecord& snapshot, bool is_deferred) {
   const bool is_internal =
       snapshot.is_import_base() || is_internal_snapshot_name(snapshot.info().name());
-  return !snapshot.is_hidden() && (snapshot.info().clone_count() > 0 ? !is_deferred : !is_internal);
+  const bool is_needed = !is_internal || !snapshot.attachments().empty();
+  return !snapshot.is_hidden() && (snapshot.info().clone_count() > 0 ? !is_deferred : is_needed);
 }
 
 }  // namespace
