@@ -40,16 +40,16 @@ def run_interrupted(cluster, api, victims, request, commit="first", **body):
     if victims:
         cluster.start_processes(*victims)
 
-    def try_request():
+    def try_request(may_conflict=False):
         response = api.send_request(*arguments)
         # A gateway that resumes the volume changes it, so the caller reads the sequence again.
-        if response.status == 412 and victims == GATEWAY_NAMES:
+        if response.status == 412 and may_conflict:
             arguments[-1][SEQUENCE_HEADER] = api.fetch_sequence()
             return False
         assert response.status < 400 or response.status == 503, (request, response.json)
         return response.status < 400 and response.json
 
-    result = wait_until(try_request, request)
+    result = wait_until(lambda: try_request(may_conflict=victims == GATEWAY_NAMES), request)
     repeated = wait_until(try_request, request)
     assert [repeated.get(key) for key in ("id", "uri")] == [
         result.get(key) for key in ("id", "uri")
