@@ -16,7 +16,6 @@ The cost of the last choice is that a killed command leaves a snapshot. It stays
 A volume has at most 255 snapshots, and Cinder's image cache clones one volume for every new server. So a clone reuses the previous
 clone's snapshot if the volume has had no new generation and no new layer since.
 
-Hiding a volume drops the layers that no clone reads. If a recovery from an outdated archive loses that change, the volume returns
-unverified and without those layers, as after a lost rollback. Its clones are unaffected.
+Hiding a volume drops the layers that no clone reads. A recovery from an outdated archive [repeats that](bug-data-120-hidden-volume-returns.md).
 
 A backup finds no hidden snapshot, so a clone's first backup then stores the origin's data itself, as for an origin in the trash.

@@ -178,11 +178,15 @@ def test_deletions_outlast_their_archives_and_a_restart_of_every_server(start_cl
     cluster.run_kobalt("snapshot", "create", "disk@deleted")
     write_range(handle, 0, NEW_BLOCK)
     cluster.run_kobalt("snapshot", "create", "disk@kept")
-    cluster.create_volume("deleted", MIB)
+    deleted_names = ("deleted", "origin")
+    for name in deleted_names:
+        cluster.create_volume(name, MIB)
+    cluster.run_kobalt("volume", "clone", "origin", "clone")
     cluster.wait_until_healthy()
     cluster.stop_processes("server-3")
     cluster.run_kobalt("snapshot", "delete", "disk@deleted")
-    cluster.run_kobalt("volume", "delete", "deleted")
+    for name in deleted_names:
+        cluster.run_kobalt("volume", "delete", name)
     # A forced attach returns once the servers have applied all earlier changes.
     write_range(connect_nbd(cluster.attach_volume("disk", "--force")), 0, NEW_BLOCK)
     cluster.stop_cluster()
@@ -197,6 +201,7 @@ def test_deletions_outlast_their_archives_and_a_restart_of_every_server(start_cl
         "cluster", "recover", "--confirm-data-loss", "--from-outdated-archive", "--timeout=10s"
     )
     cluster.run_kobalt("volume", "accept", "--all")
-    assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["disk"]
+    assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["clone", "disk"]
+    assert len(cluster.query_json("volume", "list", "--hidden")) == 1
     snapshots = cluster.query_json("snapshot", "list", "disk")
     assert [snapshot["name"].rpartition("@")[2] for snapshot in snapshots] == ["kept"]

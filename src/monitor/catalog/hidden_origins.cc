@@ -4,10 +4,38 @@
 
 #include "monitor/catalog/origins.h"
 #include "monitor/catalog/rename.h"
+#include "monitor/catalog/sharing.h"
 #include "monitor/catalog/snapshots.h"
 #include "protocol/messages/layer_codec.h"
 
 namespace kobalt {
+namespace {
+
+/// The only layer of a hidden volume. No other volume gets this far, so the layer map that the
+/// servers save shows that the volume was deleted, and not rolled back.
+constexpr LayerId kHiddenLayerId = 0xf000'0000;
+
+void mark_hidden(ChangeDraft& draft, proto::VolumeRecord& volume) {
+  for (proto::SnapshotRecord& snapshot : *volume.mutable_snapshots()) {
+    if (!snapshot.is_hidden()) {
+      hide_snapshot(snapshot, snapshot.info().name());
+    }
+  }
+  // With a single empty layer, the next layer map drops the blocks that no snapshot has.
+  *volume.mutable_layers() = encode_layer_set(LayerSet(kHiddenLayerId));
+  volume.set_uses_origins(false);
+  volume.set_is_flattening(false);
+
+  volume.clear_trash();
+  volume.clear_trash_expiry_nanoseconds();
+  proto::TrashInfo& trash = *volume.mutable_trash();
+  trash.set_is_hidden(true);
+  trash.set_unix_milliseconds(draft.get_author().unix_milliseconds);
+  trash.set_sequence(draft.get_next_sequence());
+  change_name(draft, volume, format_hidden_name(volume.name(), volume.volume_id()));
+}
+
+}  // namespace
 
 Result<void> hide_volume(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume,
                          std::string action) {
@@ -27,32 +55,34 @@ Result<void> hide_volume(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRe
       std::remove_if(snapshots.begin(), snapshots.end(),
                      [](const auto& snapshot) { return snapshot.info().clone_count() == 0; }),
       snapshots.end());
-  for (proto::SnapshotRecord& snapshot : snapshots) {
-    if (!snapshot.is_hidden()) {
-      hide_snapshot(snapshot, snapshot.info().name());
-    }
-  }
-  // With a single empty layer, the servers drop the blocks that no snapshot has.
-  LayerSet layers;
-  const LayerId layer_id = get_top_layer(volume.layers()) + 1;
-  layers.add_range({layer_id, layer_id});
-  *volume.mutable_layers() = encode_layer_set(layers);
+  mark_hidden(draft, volume);
   update_layer_map(volume, draft.allocate_revision());
-  volume.set_uses_origins(false);
-  volume.set_is_flattening(false);
   release_unused_origins(draft, volume);
-
-  volume.clear_trash();
-  volume.clear_trash_expiry_nanoseconds();
-  proto::TrashInfo& trash = *volume.mutable_trash();
-  trash.set_is_hidden(true);
-  trash.set_unix_milliseconds(draft.get_author().unix_milliseconds);
-  trash.set_sequence(draft.get_next_sequence());
-  change_name(draft, volume, format_hidden_name(volume.name(), volume.volume_id()));
   record_command(draft, volume, 0);
   leases.erase_volume(volume.volume_id());
   draft.put_volume(std::move(volume));
   return {};
+}
+
+bool is_layer_map_of_hidden_volume(const proto::LayerMap& layer_map) {
+  return !decode_layer_map(layer_map).resolve_layer(kHiddenLayerId - 1);
+}
+
+void repeat_hiding(ChangeDraft& draft, proto::VolumeRecord& volume) {
+  if (volume.trash().is_hidden()) {
+    return;
+  }
+  if (volume.has_snapshot_group()) {
+    volume.mutable_snapshots()->RemoveLast();
+    volume.clear_snapshot_group();
+  }
+  volume.clear_import_base();
+  volume.clear_is_import_base_pending();
+  volume.clear_importer();
+  volume.clear_standby();
+  remove_holder(volume);
+  volume.set_is_attached(false);
+  mark_hidden(draft, volume);
 }
 
 void check_origin_invariants(const ClusterState& state) {

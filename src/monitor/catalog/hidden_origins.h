@@ -15,6 +15,13 @@ namespace kobalt {
 Result<void> hide_volume(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume,
                          std::string action);
 
+/// Returns whether `layer_map` is from after hide_volume.
+bool is_layer_map_of_hidden_volume(const proto::LayerMap& layer_map);
+
+/// Hides a record from an archive that lacks hide_volume. Its snapshots, layer map and origins stay
+/// until it is accepted, because a later archive may have further clones.
+void repeat_hiding(ChangeDraft& draft, proto::VolumeRecord& volume);
+
 /// Aborts unless the clone counts match the origins, and hidden records have only what clones read.
 void check_origin_invariants(const ClusterState& state);
 

@@ -7,6 +7,7 @@
 #include "monitor/catalog/unverified_volumes.h"
 #include "monitor/catalog/volume_clones.h"
 #include "monitor/catalog/volume_deletion.h"
+#include "monitor/commit/state_recovery.h"
 #include "protocol/messages/layer_codec.h"
 #include "protocol/messages/monitor_methods.h"
 
@@ -68,6 +69,45 @@ class HiddenOriginsTest : public CatalogFixture {
       release_hidden_origins(draft, leases);
     });
     check_origin_invariants(state);
+  }
+
+  ClusterState copy_state() { return load_state(state.encode_snapshot()).value(); }
+
+  /// Replaces `state` as a recovery from `archive` does if a server has saved the present layer
+  /// maps.
+  void recover_from_archive(const ClusterState& archive) {
+    proto::OfferArchiveRequest offer;
+    offer.set_server_id(1);
+    offer.add_disks()->set_disk_id(1);
+    for (const auto& [volume_id, volume] : state.get_volumes()) {
+      proto::GenerationEntry& entry = *offer.add_deletions();
+      entry.set_volume_id(volume_id);
+      entry.set_revision(volume.layer_map().revision());
+      *entry.mutable_layer_map() = volume.layer_map();
+    }
+    offer.mutable_known_state()->set_archive_sequence(archive.get_sequence());
+    offer.set_size_bytes(archive.encode_snapshot().size());
+    StateRecovery recovery;
+    ASSERT_TRUE(recovery.handle_offer(offer).has_next_offset_bytes());
+    offer.set_content(archive.encode_snapshot());
+    recovery.handle_offer(offer);
+    state = load_state(encode_change(recovery.plan_recovery({}, 1).snapshot)).value();
+    run_policies();
+  }
+
+  void accept_all_volumes() {
+    proto::AcceptVolumesRequest request;
+    request.set_known_sequence(state.get_sequence());
+    ASSERT_TRUE(commit_edit([&](ChangeDraft& draft) { return accept_volumes(draft, request); }));
+    run_policies();
+  }
+
+  /// Returns whether the layer maps keep the blocks of every origin of the volume.
+  bool are_origins_readable(const std::string& name) {
+    return std::ranges::all_of(get_record(name).origins(), [&](const proto::Origin& origin) {
+      return decode_layer_map(state.get_volumes().at(origin.volume_id()).layer_map())
+          .preserves_reads(decode_layer_set(origin.layers()));
+    });
   }
 
   const proto::VolumeRecord& get_base() { return state.get_volumes().at(kBaseId); }
@@ -216,6 +256,53 @@ TEST_F(HiddenOriginsTest, UnverifiedOriginIsKeptAndIsAcceptedWithItsClone) {
   EXPECT_THAT(state.get_catalog_totals().unverified_ids, IsEmpty());
   run_policies();
   EXPECT_EQ(get_base().snapshots_size(), 1);
+}
+
+TEST_F(HiddenOriginsTest, RecoveryRepeatsDeletionOfOriginThatIsAttachedInTheArchive) {
+  add_servers(3);
+  ASSERT_TRUE(commit_volume_clone("base", "clone"));
+  const proto::VolumeInfo attached = commit_attach("base").value().volume();
+  const ClusterState archive = copy_state();
+  commit_detach(attached);
+  ASSERT_TRUE(commit_deletion("base"));
+  recover_from_archive(archive);
+  accept_all_volumes();
+  EXPECT_FALSE(state.get_volume_ids().contains("base"));
+  EXPECT_TRUE(are_origins_readable("clone"));
+  ASSERT_TRUE(commit_deletion("clone"));
+  run_policies();
+  EXPECT_THAT(state.get_volumes(), IsEmpty());
+}
+
+TEST_F(HiddenOriginsTest, RecoveryDoesNotTakeRollbackForDeletion) {
+  add_servers(3);
+  commit_snapshot_and_clone("base@a", "clone");
+  const ClusterState archive = copy_state();
+  ASSERT_TRUE(commit_request(roll_back_volume, "base@a"));
+  recover_from_archive(archive);
+  EXPECT_FALSE(get_base().has_trash());
+}
+
+TEST_F(HiddenOriginsTest, RepeatedDeletionKeepsWhatClonesOfLaterArchiveRead) {
+  add_servers(3);
+  ASSERT_TRUE(commit_volume_clone("base", "middle"));
+  const ClusterState archive = copy_state();
+  ASSERT_TRUE(commit_volume_clone("middle", "last"));
+  const ClusterState later_archive = copy_state();
+  ASSERT_TRUE(commit_deletion("base"));
+  ASSERT_TRUE(commit_deletion("middle"));
+  recover_from_archive(archive);
+  EXPECT_THAT(state.get_volume_ids(), IsEmpty());
+  for (const auto& [volume_id, volume] : state.get_volumes()) {
+    EXPECT_THAT(volume.layer_map().rules(), IsEmpty());
+  }
+  EXPECT_EQ(count_clones(get_base()), 1);
+
+  commit_edit([&](ChangeDraft& draft) { adopt_volumes(draft, leases, later_archive); });
+  accept_all_volumes();
+  EXPECT_EQ(state.get_volume_ids().size(), 1);
+  EXPECT_EQ(get_record("last").origins_size(), 2);
+  EXPECT_TRUE(are_origins_readable("last"));
 }
 
 TEST_F(HiddenOriginsTest, NothingIsHiddenBeforeFinalization) {

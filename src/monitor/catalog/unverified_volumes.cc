@@ -5,6 +5,7 @@
 
 #include "base/mutation.h"
 #include "monitor/catalog/attachments.h"
+#include "monitor/catalog/hidden_origins.h"
 #include "monitor/catalog/origins.h"
 #include "monitor/catalog/sharing.h"
 #include "monitor/catalog/snapshots.h"
@@ -70,6 +71,8 @@ void accept_volume(ChangeDraft& draft, proto::VolumeRecord volume) {
     snapshot.mutable_info()->set_is_altered(true);
   }
   update_layer_map(volume, draft.allocate_revision());
+  // repeat_hiding has kept them.
+  release_unused_origins(draft, volume);
   record_command(draft, volume, 0);
   draft.put_volume(std::move(volume));
 }
@@ -233,6 +236,10 @@ void adopt_volumes(ChangeDraft& draft, LeaseTable& leases, const ClusterState& a
     }
     for (proto::SnapshotRecord& snapshot : *volume.mutable_snapshots()) {
       snapshot.mutable_info()->clear_clone_count();
+    }
+    // The archive may be from before a deletion that the recovery has repeated.
+    if (previous && previous->trash().is_hidden()) {
+      repeat_hiding(draft, volume);
     }
     for (int index = 0; !volume.has_trash() && !used_names.insert(volume.name()).second; ++index) {
       volume.set_name(fmt::format("recovered-{}-{}", volume_id, index));

@@ -7,6 +7,7 @@
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
+#include "monitor/catalog/hidden_origins.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/unverified_volumes.h"
 #include "monitor/catalog/volume_deletion.h"
@@ -129,6 +130,12 @@ bool has_deleted_volume(const DeletionTable& deletions, VolumeId volume_id) {
   return std::any_of(
       deletions.lower_bound({volume_id, 0}), deletions.end(),
       [&](const auto& later) { return is_volume_deleted(*later.second, volume_id); });
+}
+
+bool has_hidden_volume(const DeletionTable& deletions, VolumeId volume_id) {
+  return std::any_of(
+      deletions.lower_bound({volume_id, 0}), deletions.lower_bound({volume_id + 1, 0}),
+      [](const auto& own) { return is_layer_map_of_hidden_volume(own.second->layer_map()); });
 }
 
 /// Returns whether a server cannot read the snapshot with `layers` any more.
@@ -386,6 +393,9 @@ void StateRecovery::repeat_lost_deletions() {
     if (count_clones(volume) == 0 && has_deleted_volume(entries, volume_id)) {
       volume.clear_holder();
       erase_volume(draft, leases, std::move(volume), "volume.delete");
+    } else if (has_hidden_volume(entries, volume_id)) {
+      repeat_hiding(draft, volume);
+      draft.put_volume(std::move(volume));
     }
   }
   KOBALT_CHECK(archive_->apply_change(std::move(draft).build_change()).has_value());
