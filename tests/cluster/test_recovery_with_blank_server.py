@@ -70,6 +70,15 @@ def test_blank_server_founds_no_cluster(start_cluster):
     assert cluster.export_contents("disk")[:BLOCK_BYTES] == NEW_BLOCK
 
 
+def recover_from_third_server(cluster):
+    cluster.try_start_processes("server-3", "--timeout=2s")
+    cluster.wait_for_status_error("cluster recover")
+    recovery = ("cluster", "recover", "--timeout=5s", "--confirm-data-loss")
+    assert "--from-outdated-archive" in cluster.run_refused(*recovery)
+    cluster.run_kobalt(*recovery, "--from-outdated-archive")
+    cluster.run_kobalt("volume", "accept", "--all")
+
+
 def test_blank_and_outdated_replicas_form_no_quorum_after_a_recovery(start_cluster):
     cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=1)
     handle = connect_nbd(cluster.create_and_attach_volume(MIB))
@@ -78,14 +87,22 @@ def test_blank_and_outdated_replicas_form_no_quorum_after_a_recovery(start_clust
     cluster.pause_processes("server-3")
     write_range(handle, 0, NEW_BLOCK)
     start_blank_servers_in_wiped_etcd(cluster, "server-1")
-    cluster.try_start_processes("server-3", "--timeout=2s")
-    cluster.wait_for_status_error("cluster recover")
-    recovery = ("cluster", "recover", "--timeout=5s", "--confirm-data-loss")
-    assert "--from-outdated-archive" in cluster.run_refused(*recovery)
-    cluster.run_kobalt(*recovery, "--from-outdated-archive")
-    cluster.run_kobalt("volume", "accept", "--all")
+    recover_from_third_server(cluster)
     uri = cluster.attach_volume("disk")
     check_read_waits_until(uri, lambda: cluster.try_start_processes("server-2", "--timeout=2s"))
+
+
+def test_two_blank_replicas_form_no_quorum_after_a_recovery(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=1)
+    create_detached_volume(cluster)
+    start_blank_servers_in_wiped_etcd(cluster, "server-1", "server-2")
+    recover_from_third_server(cluster)
+    uri = cluster.attach_volume("disk")
+
+    def give_up_blank_servers():
+        cluster.run_kobalt("cluster", "accept-loss", "--confirm-data-loss", "--give-up=1,2")
+
+    check_read_waits_until(uri, give_up_blank_servers)
 
 
 def test_recovery_does_not_restore_the_cluster_of_a_blank_server(start_cluster):
