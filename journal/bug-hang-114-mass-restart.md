@@ -50,5 +50,7 @@ Ignoring a long silence was not tried: the monitors were silent for minutes in t
 |---|---|---|---|---|---|
 | 1 ms | 32 | 84 s, at 15 to 21 busy cores | 1,462 s | 364,000 | 0, 0 |
 | 1 ms | 8 | Stopped after 140 s, at 6 busy cores; no election after the first 12 s | | | |
+| 2 ms (chosen) | 32 | 72 s, which misses the limit of 60 s | 1,402 s | 376,000 | 0, 0 |
 
-Handshakes are about half of the CPU time, in a profile at 400 servers.
+Handshakes are about half of the CPU time, in a profile at 400 servers. 1,402 s on 32 cores are 44 s, after 10 s for the
+registrations, so a faster pace can hardly meet the limit: it needs fewer or cheaper handshakes.

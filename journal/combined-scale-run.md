@@ -12,6 +12,11 @@ machine. Those runs give profiles and no latencies.
 **Wrong guess:** a window of revisions that widens until it holds 2 KiB of deletions. That suits a rotation, but a few deletions among many
 other changes still read everything.
 
+With both changes, on an idle 32-core machine, a rotation that was spread over 60 s had not ended when the run was stopped 290 s after its start.
+The run used 22 cores on average. So the second change is not shown to help, and no run at 400 servers has reached the benchmark's figures.
+The cost was not profiled there. By the code, every server writes its disk record and its journal for each pushed update, up to 25 times a second, and
+a commit goes to all servers once a witness is late.
+
 ## The space that an expansion did not free
 
 `400/expansion/4k` reported that the old servers had freed 0.79 of the moved bytes. No space leaks. With 40 servers of the same size, this
