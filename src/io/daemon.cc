@@ -88,7 +88,10 @@ Result<void> initialize_daemon(const std::string& program_name, const std::strin
   // Operators send it to request a reload, and daemons reload their files by themselves.
   set_signal_action(SIGHUP, SIG_IGN);
   spdlog::init_thread_pool(kLogQueueSize, 1);
-  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_st>(program_name));
+  // Destroyed after the log's thread has been joined. ThreadSanitizer cannot see the reference
+  // counts inside libspdlog, and would report an earlier destruction as a data race.
+  static const auto kLogger = spdlog::create_async_nb<spdlog::sinks::stderr_sink_st>(program_name);
+  spdlog::set_default_logger(kLogger);
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %n: %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(level);
   ::on_exit(flush_log_at_exit, nullptr);
