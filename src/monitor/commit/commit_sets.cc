@@ -85,12 +85,11 @@ proto::CommitSets select_commit_sets(const ClusterState& state,
   for (const auto& [server_id, entry] : state.get_map().servers) {
     const bool is_drained = entry.weight == 0 && state.get_partition_count(server_id) == 0;
     const proto::ServerRecord& record = state.get_servers().at(server_id);
-    if (is_drained || record.is_replaced() || record.disks().empty() || loses_disks(server_id)) {
-      continue;
-    }
+    // A drained server stays absent too, because a salvage may give it partitions again.
     if (absl::c_binary_search(present_sets.absent_ids(), server_id) && !is_responsive(server_id)) {
       sets.add_absent_ids(server_id);
-    } else {
+    } else if (!is_drained && !record.is_replaced() && !record.disks().empty() &&
+               !loses_disks(server_id)) {
       sets.add_voter_ids(server_id);
       candidates.push_back(server_id);
     }
