@@ -1,7 +1,10 @@
 #include "simulation/loss_steps.h"
 
+#include <spdlog/spdlog.h>
+
 #include "simulation/disk_steps.h"
 #include "simulation/recovery_steps.h"
+#include "simulation/replica_comparison.h"
 #include "simulation/scenario_steps.h"
 
 namespace kobalt {
@@ -32,6 +35,15 @@ void accept_loss_beside_live_majority(Simulation& simulation) {
   Workload::VolumeSlot& slot = get_first_volume(simulation);
   simulation.workload.cover_volumes(OperationKind::kWrite);
   simulation.cluster.wait_until_healthy();
+  // A write is acknowledged after two replicas, so the survivor's may still be in transit.
+  simulation.cluster.wait_until("every replica has the acknowledged writes", [&] {
+    const Result<void> comparison =
+        compare_replicas(simulation.cluster, simulation.environment.parameters, {slot.volume_id});
+    if (!comparison) {
+      spdlog::info("the replicas differ: {}", comparison.error().message);
+    }
+    return comparison.has_value();
+  });
   const auto [first, second, survivor] = shuffle_replicas(simulation);
   const std::vector<Node*> others = cut_off_nodes(simulation, {first, second, slot.current_node});
   simulation.scheduler.run_for(random.generate_duration(8s, 20s));
