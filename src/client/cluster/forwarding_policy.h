@@ -18,7 +18,8 @@ class ForwardingPolicy {
   /// Returns whether forwarded data was lost so recently that the next is likely to be lost too.
   [[nodiscard]] bool has_recent_failure(TimePoint now) const { return now < failure_expiry_time_; }
 
-  /// Records a large write that has reached its quorum, and whether the link had a queue.
+  /// Records one member's share of a large write that it has acknowledged, and whether the link had
+  /// a queue. Quorums would overstate the direct throughput while the last copies lag.
   void record_write(std::uint64_t size_bytes, bool is_link_queued, TimePoint now);
   /// Records that a member has not received forwarded data.
   void record_failure(TimePoint now);

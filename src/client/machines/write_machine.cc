@@ -45,6 +45,10 @@ WriteActions WriteMachine::handle_reply(RequestTag tag, std::optional<ErrorCode>
   }
   if (!error_code) {
     quorum_.record_acknowledgement(tag.member_index);
+    if (is_large()) {
+      chunks_.cluster.get_forwarding_policy().record_write(
+          fragment_.data.size() / kReplicaCount, chunks_.cluster.are_writes_limited_by_link(), now);
+    }
   } else {
     quorum_.record_failure(tag.member_index, *error_code);
     if (error_code == ErrorCode::kNotFound) {
@@ -187,10 +191,6 @@ WriteActions WriteMachine::handle_quorum(TimePoint now) {
   phase_time_ = now;
   if (!has_met_fault_) {
     chunks_.load.write_delay.add_sample(now - start_time_);
-  }
-  if (is_large()) {
-    chunks_.cluster.get_forwarding_policy().record_write(
-        fragment_.data.size(), chunks_.cluster.are_writes_limited_by_link(), now);
   }
   add_to_backlogs(now);
   chunks_.current_replicas.record_quorum(chunk_index_, get_extent(), quorum_);
