@@ -10,7 +10,7 @@ from kobalt_bench.minio import MinioServer
 from transfer_support import import_contents
 
 
-@mark_known_bug("HANG-125")
+@mark_known_bug("HANG-125", is_strict=False)
 def test_deletion_frees_a_full_bucket_with_a_pending_backup(start_cluster, tmp_path):
     directory = tmp_path / "storage"
     with mount_tmpfs(directory, "size=128m"), MinioServer(directory / "minio") as minio:

@@ -5,6 +5,7 @@
 #include <iterator>
 
 #include "base/mutation.h"
+#include "protocol/messages/commit_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/server_methods.h"
 
@@ -159,6 +160,10 @@ void ServerPool::return_to_epoch_of(ServerId server_id) {
         if (!reply || !fetch_policy_.is_unconfirmed(cluster_.get_epoch()) ||
             !older.apply_update(reply->map_update()) || older.get_epoch() >= cluster_.get_epoch() ||
             older.get_map().rows.size() != get_map().rows.size()) {
+          return;
+        }
+        // An epoch from before a recovery lacks its fences, and may belong to another history.
+        if (spans_recovery(older.get_epoch(), cluster_.get_epoch())) {
           return;
         }
         spdlog::warn("the servers cannot obtain epoch={}; returning to epoch={}",

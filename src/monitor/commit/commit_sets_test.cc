@@ -12,7 +12,7 @@ using testing::IsEmpty;
 
 using CommitSetsTest = MonitorFixture;
 
-/// HANG-125.
+/// HANG-126.
 TEST_F(CommitSetsTest, AbsentDrainedServerVotesOnlyAfterItHasReported) {
   add_servers(2);
   commit_edit([&](ChangeDraft& draft) {

@@ -1,4 +1,4 @@
-# HANG-125: a salvage made a drained server without an intact disk the only voter
+# HANG-126: a salvage made a drained server without an intact disk the only voter
 
 - **Found by:** seed 4 of `salvage_snapshots`.
 - **Symptom:** Every disk was rolled back after a server had been drained. After `accept-loss`, no server could register.

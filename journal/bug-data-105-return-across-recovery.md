@@ -1,0 +1,11 @@
+# DATA-105: a client returned to an epoch from before a recovery
+
+- **Found by:** `test_volume_of_a_wiped_etcd_reaches_no_recovered_volume`, in one run of three.
+- **Symptom:** A volume that was created in a wiped etcd ([DATA-65](bug-data-65-volume-in-wiped-etcd.md)) still completed a read after
+  `cluster recover`, which had deleted it.
+- **Cause:** Since servers resume without the monitors, they serve their old epoch until they register in the recovered state, here for 250 ms.
+  The gateway had the recovered epoch from the monitors. Two servers lacked it, so the gateway returned to theirs, which belonged to the other
+  history and had no tombstone for its volume.
+- **Fix:** A client never returns to an epoch if a recovery lies between the two.
+- **Cost:** If the monitors fail right after a recovery, a client that has its epoch waits until a server has it too.
+- **Test:** The test above reaches this order only by chance.
