@@ -247,6 +247,8 @@ TEST_F(EtcdStoreTest, LogResolvesTransactionThatTimedOut) {
   std::unique_ptr<ChangeLog> log;
   claim_log(log);
   kill(etcd_pid, SIGSTOP);
+  // The signal is asynchronous, so etcd could otherwise still commit the transaction.
+  ASSERT_EQ(waitpid(etcd_pid, nullptr, WUNTRACED), etcd_pid);
   loop->start_timer(2500ms, [&] { kill(etcd_pid, SIGCONT); });
   ASSERT_TRUE(append_bytes(*log, encode_volume(1, "once")));
   EXPECT_EQ(count_pages(), 1);
