@@ -9,7 +9,7 @@ Usage: control_panel.py SETTINGS.json COMMAND VM ARGUMENT...
     recover VM HOST
     delete VM HOST
 
-Repeat a command that was interrupted. docs/api.md describes the settings.
+Repeat a command that was interrupted. docs/integrate/api.md describes the settings.
 """
 
 import html

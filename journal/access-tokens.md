@@ -11,7 +11,7 @@ gateway with a name in use took the first one's volumes in the same way: a name 
 | A new random path for each attach | libvirt's XML would change at every attach, and `virsh migrate` needs one path on both hosts. |
 | A token that every detach replaces if a connection is open | An idle QEMU reconnects only at its next request, so after a gateway restart it has the address and no connection. |
 | A token, replaced whenever a client remains | During a migration the other side's guest needs the token. |
-| A token, and a record of each client process | Chosen. `docs/gateway.md` has the rules. |
+| A token, and a record of each client process | Chosen. `docs/operate/gateway.md` has the rules. |
 
 ## Choices within that design
 

@@ -1,7 +1,7 @@
 # Backups
 
 Release 0.2.0 had only exports. A pipe carried every hole (14 s for 20 GiB with 4 MiB of data), each clone's first export held its
-template, and a rollback or a resize broke a chain of delta files. `docs/backups.md` and `docs/backup-format.md` describe the result.
+template, and a rollback or a resize broke a chain of delta files. `docs/operate/backups.md` and `docs/reference/backup-format.md` describe the result.
 Only the chosen options were built; the figures of the others are arithmetic.
 
 ## The format

@@ -20,4 +20,4 @@ cores:
 | Longest I/O, ms | 1,022, 437, 164 | 160, 55, 72 |
 | Kill to full redundancy, s (5 are the rebuild delay) | 11.3, 14.3, 15.1 | 10.4, 10.0, 9.3 |
 
-[docs/performance.md](../docs/performance.md) has the present ratio.
+[docs/reference/performance.md](../docs/reference/performance.md) has the present ratio.

@@ -1,6 +1,6 @@
 # DATA-111: a gateway lost writes after its runtime directory was restored from a copy
 
-- **Found by** an independent test of [restarts without monitors](../docs/resumption.md), run by a model, from reading the code.
+- **Found by** an independent test of [restarts without monitors](../docs/internals/resumption.md), run by a model, from reading the code.
 - **Symptom.** Copy the gateway's `state` directory, stop the monitors, restart the gateway and write. Then kill it, restore the copy
   and start it. It acknowledged writes, and reads returned the earlier data. Without the restore, they returned the new data.
 - **Cause.** The lock id proves that the predecessor has ended, but not that the checkpoint is its last. The successor took the restart

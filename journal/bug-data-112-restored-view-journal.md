@@ -1,6 +1,6 @@
 # DATA-112: a rolled-back disk served after the runtime directory was restored with it
 
-- **Found by** an independent test of [restarts without monitors](../docs/resumption.md), run by a model, from reading the code.
+- **Found by** an independent test of [restarts without monitors](../docs/internals/resumption.md), run by a model, from reading the code.
 - **Symptom.** Without monitors, a server's disk and `.positions` were restored from copies of one moment. The server resumed, and formed
   a quorum with a replica that had missed a write, so a read returned the older data. With only the disk restored, the read waited.
 - **Cause.** The position file is the only evidence for R15, and it was as old as the disk. Nor do the monitors check a disk that already serves.

@@ -4,6 +4,6 @@
 or an unreadable unused sector had disks formatted or given up.
 
 **Fix.** The store repeats reads and writes, with the superblocks as a control. If those fail too, the disk is only
-[offline](../docs/storage-engine.md#device-errors). A bad block is good again once it reads correctly.
+[offline](../docs/internals/storage-engine.md#device-errors). A bad block is good again once it reads correctly.
 
 **Tests.** `tests/storage/transient_error_test.cc` and `tests/cluster/test_offline_disks.py`.

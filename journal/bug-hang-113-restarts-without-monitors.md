@@ -4,7 +4,7 @@
 
 A gateway needed the monitors for a new generation, and a server for a new epoch, its map and the rollback check. During an outage of
 the monitors, one gateway restart took its volumes down, and two server restarts their common partitions.
-[docs/resumption.md](../docs/resumption.md) has the rules that replace this.
+[docs/internals/resumption.md](../docs/internals/resumption.md) has the rules that replace this.
 
 ## Gateways
 

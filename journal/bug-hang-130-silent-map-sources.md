@@ -1,6 +1,6 @@
 # HANG-130: silent servers delayed a gateway's restart without monitors
 
-- **Found by** an independent test of [restarts without monitors](../docs/resumption.md), run by a model, from reading the code.
+- **Found by** an independent test of [restarts without monitors](../docs/internals/resumption.md), run by a model, from reading the code.
 - **Symptom.** With 20 of 24 servers paused and all replicas running, the first read after four restarts took 23.7, 3.1, 15.4 and 1.1 s.
   With none paused it took 1.1 s each time.
 - **Cause.** The successor asked the servers for the map in the order of their ids, and waited 2 s for each. A rack or site has

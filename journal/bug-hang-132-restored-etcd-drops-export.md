@@ -1,6 +1,6 @@
 # HANG-132: a restored etcd ended a continued attachment
 
-- **Found by** an independent test of [restarts without monitors](../docs/resumption.md), run by a model, from reading the code.
+- **Found by** an independent test of [restarts without monitors](../docs/internals/resumption.md), run by a model, from reading the code.
 - **Symptom.** A gateway restarted while etcd was lost, and served. etcd was then restored from a backup that predated the attachment, and
   the monitors answered before any server reached them. The gateway closed the guest's connection. One that had not restarted kept serving.
 - **Cause.** The gateway removed every export, and its checkpoint, that the monitors' listing omitted. A listing is not checked against

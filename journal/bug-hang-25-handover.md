@@ -10,7 +10,7 @@
   interrupts reads and the writes of closed connections. If another write is running it serves on instead,
   since an interrupted write could get it fenced. A side that leaves waits 300 ms at most, and does not sweep.
 - **The first reproduction** of the cancelled migration detached the destination under its own open connection, and
-  connected again from the same process. The gateway now [refuses](../docs/gateway.md#access-tokens) such a process. If it
+  connected again from the same process. The gateway now [refuses](../docs/operate/gateway.md#access-tokens) such a process. If it
   disconnects first, the source's read takes about 30 ms. No test of the project times that read.
 - **Test.** `test_request_without_a_quorum_does_not_stall_a_shared_volume`.
 - **Cost.** The standby waits for as long as a write of the holder is stalled. An interrupted read waits up to

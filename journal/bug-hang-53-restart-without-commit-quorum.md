@@ -3,7 +3,7 @@
 - **Found by:** An independent test with recorded histories, run by a model.
 - **Symptom:** Two of four servers were dead, and a third restarted. Its partitions stalled, although two of their replicas
   ran. Release 0.1.0 served them. A disk that returns to a running server waits in the same way.
-- **Cause:** A registration is a new epoch, and so needs a [commit quorum](../docs/control-plane.md#the-commit-quorum).
+- **Cause:** A registration is a new epoch, and so needs a [commit quorum](../docs/internals/control-plane.md#the-commit-quorum).
 - **Fix, in part:** A commit need only intersect the first commit of any other term, which takes a majority. Half of the voters
   do that. So a leader whose first commit has taken effect accepts half of them, with one witness, while a server registers.
 - **Cost:** Other changes that wait or arrive in those 5 s take effect with half of the voters too.

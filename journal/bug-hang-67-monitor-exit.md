@@ -5,5 +5,5 @@
 - **Cause:** It waited for those requests. Each of their calls retried the absent monitors for 15 s, and the three thread pools
   were stopped one after the other.
 - **Fix:** The process exits 5 s after its event loop has stopped. A request that still runs then ends as in a crash, and its
-  caller [repeats it](../docs/api.md#retries).
+  caller [repeats it](../docs/integrate/api.md#retries).
 - **Test:** `test_last_monitor_exits_while_an_api_request_runs`.

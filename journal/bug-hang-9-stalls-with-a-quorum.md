@@ -12,7 +12,7 @@
   listens provisionally from its saved state. Requests still wait for that quorum: an attachment needs a new generation,
   and one that the servers have not stored could be issued twice.
 - **The first reproduction** of the restart after a failover reused its address after `attach --force`, which now changes
-  the [access token](../docs/gateway.md#access-tokens). With the new address it passes: the first write took under 10 ms.
+  the [access token](../docs/operate/gateway.md#access-tokens). With the new address it passes: the first write took under 10 ms.
   No test of the project times that write.
 - **Test.** `test_gateway_accepts_connections_after_a_restart_without_a_commit_quorum`, the simulator's stall checker, `test_connections_that_a_firewall_forgets_are_replaced`,
   `test_corrupted_connections_are_replaced_while_another_server_is_dead`, and `bench/failures 'stall/*'`.

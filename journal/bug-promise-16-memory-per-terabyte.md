@@ -10,4 +10,4 @@
 
 **Test.** `StoreStateTest.FullDiskWithSnapshotsTakesAtMost100MiBPerTerabyte`.
 
-The promise is for full chunks. A disk of [sparsely written ones](../docs/storage-engine.md#memory) can still need more.
+The promise is for full chunks. A disk of [sparsely written ones](../docs/internals/storage-engine.md#memory) can still need more.

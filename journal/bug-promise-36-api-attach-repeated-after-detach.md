@@ -3,7 +3,7 @@
 **Found by** an independent test of snapshots, run by a model, which read the code.
 
 **Symptom.** A monitor crashed after the gateway had executed an attach with an `Idempotency-Key`. The volume was
-detached. The repetition attached it again and returned 200, where `docs/api.md` promises 409.
+detached. The repetition attached it again and returned 200, where `docs/integrate/api.md` promises 409.
 
 **Cause.** Only the monitor that served the request recorded its completion. The export's record has the request's
 `attach_token`, but a detach ends that record.

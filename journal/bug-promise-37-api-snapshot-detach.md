@@ -4,7 +4,7 @@
 
 **Symptom.** A detach of a snapshot with an `Idempotency-Key` got 503 because its gateway was down. The gateway started,
 and another caller detached the snapshot and attached it again. The repetition removed that attachment, although
-`docs/api.md` promises to leave it. Its readers were disconnected, and no data was lost.
+`docs/integrate/api.md` promises to leave it. Its readers were disconnected, and no data was lost.
 
 **Cause.** The monitors record no attachment of a snapshot, so the first copy had no attachment id to record.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of snapshots, run by a model.
 
-**Symptom.** An attach completed with `-EPROTO`, which `docs/libkobalt.md` does not list, if the volume's or the holder's
+**Symptom.** An attach completed with `-EPROTO`, which `docs/integrate/libkobalt.md` does not list, if the volume's or the holder's
 name was not UTF-8.
 
 **Cause.** The library sent the name unchecked, and the monitor could not decode the request.

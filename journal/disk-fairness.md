@@ -110,7 +110,7 @@ waited for health, which a request that has waited for seconds also degrades.
 |---|---|
 | 30% | After a loss at 80% of the peak, guests got 58% |
 | A twelfth, and 30% once guests wait for a second | 71%. Guests with short queues at ten times the peak stretched the rebuild beyond 46 s, five times its idle duration |
-| A seventh, and 30% likewise (chosen) | [Current figures](../docs/overload.md) |
+| A seventh, and 30% likewise (chosen) | [Current figures](../docs/internals/overload.md) |
 
 No share keeps the p99 of deep queues near the control's. Five of six servers at 80% of the peak are 96% busy, so any useful
 rebuild overloads them. The control drops what does not fit into 64 slots. The 180 guests queue it in 2,880, which take 4 s

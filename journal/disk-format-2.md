@@ -1,7 +1,7 @@
 # Disk format 2 and passing device errors
 
 Release 0.1.0 trusted CRC32C to identify a block, took one failed read for permanent damage, gave up a whole disk for one
-bad index page, and kept its chunk table in a fixed share of the log. [docs/disk-format.md](../docs/disk-format.md) has the result.
+bad index page, and kept its chunk table in a fixed share of the log. [docs/reference/disk-format.md](../docs/reference/disk-format.md) has the result.
 
 ## A superset, not a copy
 

@@ -113,7 +113,7 @@ All with TLS.
 ## The repeated check, at commit 3be3825
 
 The promises were listed from the requirements, the README and the manual once more, before reading
-[guarantees.md](../docs/guarantees.md). That page lacked seven of them, now 25 to 31, although each had some test.
+[guarantees.md](../docs/reference/guarantees.md). That page lacked seven of them, now 25 to 31, although each had some test.
 The harness had three gaps:
 
 | Gap | Change |
@@ -151,7 +151,7 @@ The counts are the sums of the five runs at 3be3825. No check had a violation.
 | 14, 23, 24, 27, 28, 30, 31 | None | Only the tests that guarantees.md names. This check confirmed that those names exist, and did not run them. |
 
 The requirement of a p99 under 20 ms during a rebuild is a matter for the benchmarks, and was
-[missed](../docs/scaling.md#on-separate-machines) on 6 and on 100 separate servers.
+[missed](../docs/reference/scaling.md#on-separate-machines) on 6 and on 100 separate servers.
 
 ### All runs of this check
 

@@ -52,7 +52,7 @@ It needs the `[compare]` [packages](../scripts/packages.txt), 48 GiB on each med
   and gets 4 KiB in place of smaller requests.
 - The peers' IOPS count whatever their p99. They use the host's congestion control, BBR, while Kobalt
   selects Reno. The runs are short and have no warm-up.
-- libkobalt is driven by [`kobalt bench`](../docs/benchmarking.md), which verifies every read and waits for
+- libkobalt is driven by [`kobalt bench`](../docs/reference/benchmarking.md), which verifies every read and waits for
   the third copy. fio through NBD does neither, so it can end with up to 4 MiB per server and gateway
   thread unwritten. In the 70% and write jobs on tmpfs, their medians agree within 10%.
 - CPU time covers the servers, the gateway and the load generator, polling included.
@@ -79,7 +79,7 @@ It needs the `[compare]` [packages](../scripts/packages.txt), 48 GiB on each med
 On tmpfs the limit is six single-threaded servers. A batched read costs them 1.0 µs of transport and
 1.6 µs of copying, and a write 3.4 and 2.9 µs for its three copies. The transport is from
 `taskset -c 31 build/release/bench/rpc-echo --depth 32`, also with `--write --servers 3`, and the copying is
-the device time of [the store's benchmark](../docs/storage-engine.md#figures) on a fresh, half-full disk.
+the device time of [the store's benchmark](../docs/internals/storage-engine.md#figures) on a fresh, half-full disk.
 The disk's figures are from fio with `io_uring`, `O_DIRECT`
 and six jobs, directly after the comparison. They are no strict limit: the host caches and varies,
 and Kobalt merges writes, caches hot blocks and uses huge pages.

@@ -29,7 +29,7 @@ QEMU's NBD client. A guest that stays on NBD still has that client; it was not m
 
 So the servers limit this cluster. Several threads give 1.6 times the rate for 2.9 times the gateway's CPU time per I/O.
 That is why a volume gets a helper only when its thread is saturated. The extra cost was not profiled; each helper has its
-own connections and therefore smaller batches. [The comparison with Vitastor](../docs/performance.md#one-volume) is a separate run.
+own connections and therefore smaller batches. [The comparison with Vitastor](../docs/reference/performance.md#one-volume) is a separate run.
 
 ## The cost of helpers
 
@@ -58,7 +58,7 @@ A second volume on the same thread writes at 200 IOPS, one request at a time. It
 | Block status queries | 371 ms (371–438) | 1.7 ms (1.6–2.1) |
 | Write zeroes | 179 ms (126–257) | 5.5 ms (4.3–6.3) |
 
-Both now [cost by the data](../docs/client.md#discards-block-status-and-clones) in their range. A gateway with 300 idle
+Both now [cost by the data](../docs/internals/client.md#discards-block-status-and-clones) in their range. A gateway with 300 idle
 volumes uses 0.5% of a core (0.3–0.5).
 
 ## Threads that take volumes

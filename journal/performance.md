@@ -1,6 +1,6 @@
 # End-to-end tuning
 
-[docs/performance.md](../docs/performance.md) has the results and the roofline. Single runs of one
+[docs/reference/performance.md](../docs/reference/performance.md) has the results and the roofline. Single runs of one
 binary differ by 20% even on an idle virtual machine, so small gains could not be resolved.
 
 ## Profile

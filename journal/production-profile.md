@@ -25,7 +25,7 @@ The simulator drops and misdirects writes only in the data area, because losing 
 nobody may have seen. That is not quite enough. Seed 89216 at commit `4e6669e` dropped the data of a server's last commit,
 hung the disk before the confirming commit, and cut the power of every server and of the client. The third replica had
 missed the write, and the second stayed down during the restart. The write was lost, exactly as the
-[boundary](../docs/guarantees.md#the-boundary) of the fault model says. It was one seed in about 270,000.
+[boundary](../docs/reference/guarantees.md#the-boundary) of the fault model says. It was one seed in about 270,000.
 
 No recovery rule can prevent that loss. Compare two histories of replicas A, B and C, in which C misses a write and B stays
 down after a power cut:

@@ -1,7 +1,7 @@
 # Promises and fault tests, compared with release 0.1.0
 
 This is an independent review, run by a model. It compares release 0.1.0 (`6831412`) with `7aa0ea2`, to which the line
-numbers refer. Only PROMISE-11 was reproduced; everything else was read. `docs/performance.md`, `docs/benchmarking.md`
+numbers refer. Only PROMISE-11 was reproduced; everything else was read. `docs/reference/performance.md`, `docs/reference/benchmarking.md`
 and the fuzzers were not compared.
 
 ## Promises that became weaker
@@ -10,37 +10,37 @@ A weaker promise is a bug, except for time or availability that a safety fix cos
 
 | Bug | Release 0.1.0 | Now | Where |
 |---|---|---|---|
-| PROMISE-11 | A block never reverts. | After a restart, the gateway repeats an unanswered write over a later, acknowledged one, on a connection that stayed open. It failed in two of two runs at `b4cb834`, and passed without the restart and on 0.1.0. | `docs/guarantees.md:33` |
-| PROMISE-12 | A surviving client exposes a disk that lost flushed writes. | Servers ignore that report from the role `gateway`, which deployment now gives to every hypervisor. | `docs/guarantees.md:124`, `docs/security.md:160`, `docs/deployment.md:38` |
-| PROMISE-13 | A drain never lowers redundancy. | Two of four runs had degraded partitions, for an unknown cause. | `docs/failures.md:108` |
-| PROMISE-14 | HTTP is read-only and on loopback by default. An unauthenticated peer reaches no parser. | Each monitor serves the management API on its own address by default. | `docs/api.md:4`, `docs/security.md:125` |
-| PROMISE-15 | Replicas share a rack only if no other can receive, which is at 85% fill. | From 80% on, also in a drain | `docs/operations.md:100` |
-| PROMISE-16 | At most 100 MiB of memory per full TB | 200 MiB, in the benchmark too | `docs/scaling.md:155` |
-| PROMISE-17 | At half of the peak: a p99 under 20 ms, a rebuild at 120 MB/s, and 10 s until a returned server counts | 88 MB/s on 32 cores. On eight cores most cases miss the p99, and one run took 11.4 s. The workload has changed too. | `docs/failures.md:57`, `:61`, `:107` |
-| HANG-39 | Other volumes proceed beside a stalled one. Each takes 256 connections. | They share the gateway's memory, of which 2 MiB and 8 connections are reserved for each. | `docs/gateway.md:63`, `:65` |
-| HANG-4, HANG-18 | A full cluster serves reads. | The boundary now has an exception for it. | `docs/guarantees.md:125` |
+| PROMISE-11 | A block never reverts. | After a restart, the gateway repeats an unanswered write over a later, acknowledged one, on a connection that stayed open. It failed in two of two runs at `b4cb834`, and passed without the restart and on 0.1.0. | `docs/reference/guarantees.md:33` |
+| PROMISE-12 | A surviving client exposes a disk that lost flushed writes. | Servers ignore that report from the role `gateway`, which deployment now gives to every hypervisor. | `docs/reference/guarantees.md:124`, `docs/operate/security.md:160`, `docs/operate/deployment.md:38` |
+| PROMISE-13 | A drain never lowers redundancy. | Two of four runs had degraded partitions, for an unknown cause. | `docs/reference/failures.md:108` |
+| PROMISE-14 | HTTP is read-only and on loopback by default. An unauthenticated peer reaches no parser. | Each monitor serves the management API on its own address by default. | `docs/integrate/api.md:4`, `docs/operate/security.md:125` |
+| PROMISE-15 | Replicas share a rack only if no other can receive, which is at 85% fill. | From 80% on, also in a drain | `docs/operate/operations.md:100` |
+| PROMISE-16 | At most 100 MiB of memory per full TB | 200 MiB, in the benchmark too | `docs/reference/scaling.md:155` |
+| PROMISE-17 | At half of the peak: a p99 under 20 ms, a rebuild at 120 MB/s, and 10 s until a returned server counts | 88 MB/s on 32 cores. On eight cores most cases miss the p99, and one run took 11.4 s. The workload has changed too. | `docs/reference/failures.md:57`, `:61`, `:107` |
+| HANG-39 | Other volumes proceed beside a stalled one. Each takes 256 connections. | They share the gateway's memory, of which 2 MiB and 8 connections are reserved for each. | `docs/operate/gateway.md:63`, `:65` |
+| HANG-4, HANG-18 | A full cluster serves reads. | The boundary now has an exception for it. | `docs/reference/guarantees.md:125` |
 
 These are the costs of safety fixes:
 
 | Release 0.1.0 | Now | Fix of | Where |
 |---|---|---|---|
-| Commands, takeovers and rebuilds need only the monitors. Every volume serves without one rack. | They need a commit quorum of servers, and the rack's promise covers only attached volumes. | DATA-3, DATA-10 | `README.md:86`, `docs/guarantees.md:89`, `:132` |
-| A dead disk is refilled at once. | After `rebuild_delay`. With three hosts it takes an operator or a new disk, which [disks.md](disks.md) calls avoidable. | DATA-4, DATA-6 | `docs/operations.md:17`, `docs/guarantees.md:126` |
-| Later releases import 0.1.0's delta files. | Only with `--unverified-base` | DATA-11 | `docs/snapshots.md:104` |
-| A failed import deletes its volume. | Not if another client has attached it | DATA-12 | `docs/snapshots.md:79` |
-| A volume's address on a gateway is constant. | A forced attach, or a detach under a client, changes it. | DATA-2 | `docs/gateway.md:81` |
-| Each accepted submission of `libkobalt` completes. | Not after `-ENOMEM`, on which 0.1.0 aborted. `-ECHILD` is new too. | DATA-16 | `docs/libkobalt.md:69` |
+| Commands, takeovers and rebuilds need only the monitors. Every volume serves without one rack. | They need a commit quorum of servers, and the rack's promise covers only attached volumes. | DATA-3, DATA-10 | `README.md:86`, `docs/reference/guarantees.md:89`, `:132` |
+| A dead disk is refilled at once. | After `rebuild_delay`. With three hosts it takes an operator or a new disk, which [disks.md](disks.md) calls avoidable. | DATA-4, DATA-6 | `docs/operate/operations.md:17`, `docs/reference/guarantees.md:126` |
+| Later releases import 0.1.0's delta files. | Only with `--unverified-base` | DATA-11 | `docs/operate/snapshots.md:104` |
+| A failed import deletes its volume. | Not if another client has attached it | DATA-12 | `docs/operate/snapshots.md:79` |
+| A volume's address on a gateway is constant. | A forced attach, or a detach under a client, changes it. | DATA-2 | `docs/operate/gateway.md:81` |
+| Each accepted submission of `libkobalt` completes. | Not after `-ENOMEM`, on which 0.1.0 aborted. `-ECHILD` is new too. | DATA-16 | `docs/integrate/libkobalt.md:69` |
 
 Other differences:
 
 | Difference | Judgement |
 |---|---|
-| The group `kobalt` can open the sockets (`docs/security.md:165`). | It is the fix of SEC-2, and an operator must add each member. |
-| With `--json`, an error also goes to standard output (`docs/cli.md:18`). | It breaks a script that takes any output for a result. `get_status` in the tests had to change. |
-| Scrub does not count blocks that a move copies (`docs/scrub.md:20`). | A second exclusion from the count that DATA-45 concerns |
+| The group `kobalt` can open the sockets (`docs/operate/security.md:165`). | It is the fix of SEC-2, and an operator must add each member. |
+| With `--json`, an error also goes to standard output (`docs/reference/cli.md:18`). | It breaks a script that takes any output for a result. `get_status` in the tests had to change. |
+| Scrub does not count blocks that a move copies (`docs/operate/scrub.md:20`). | A second exclusion from the count that DATA-45 concerns |
 | No longer stated: retiring a key closes its connections; an unknown peer version is refused; a refused image names the converting command. | The code still does all three. The sentences should return. |
-| Most figures for one machine in `docs/scaling.md` are those of 0.1.0. | Those limits are unverified for the present code. |
-| `docs/guarantees.md:133` lists a collision of quarantine ids, and `README.md:125` missing limits in a migration. | Both are outdated: tests show the fixes. |
+| Most figures for one machine in `docs/reference/scaling.md` are those of 0.1.0. | Those limits are unverified for the present code. |
+| `docs/reference/guarantees.md:133` lists a collision of quarantine ids, and `README.md:125` missing limits in a migration. | Both are outdated: tests show the fixes. |
 
 ## Fault tests that became looser
 

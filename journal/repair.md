@@ -258,7 +258,7 @@ server still gets 1 MiB per client and timeout; slower disks and several clients
 
 A fixed timeout per operation cannot check the rule, because random faults often remove the quorum. The simulator
 instead finds one usable quorum per waiting operation every 10 ms, and restarts the clock when that quorum is disrupted.
-Most of its early reports were exceptions that the rule had omitted, which `docs/guarantees.md` now lists.
+Most of its early reports were exceptions that the rule had omitted, which `docs/reference/guarantees.md` now lists.
 
 A sweep of 100,800 `random` seeds at commit ab31be9 found 34 stalls. These causes were in merges and hedges:
 

@@ -64,7 +64,7 @@ No mismatch lost data or gave a wrong answer.
 - A client that closes its socket completely after `NBD_CMD_DISC` may lose requests that had not started.
   None of them was acknowledged.
 - The specification forbids `ENOSPC` for a write to an extent that is not a hole. Data that a snapshot
-  shares needs new space, so that cannot hold in a full cluster; `docs/nbd.md` says so.
+  shares needs new space, so that cannot hold in a full cluster; `docs/integrate/nbd.md` says so.
 - TLS connections end without `close_notify`. Frames carry their length, so truncation only fails requests.
 - The etcd cluster id in replies is not compared. Endpoints of another etcd look like a wiped one, which the
   servers' heartbeats reveal, and pinning the id would obstruct a restore.

@@ -1,7 +1,7 @@
 # Scaling
 
 The question was what grows faster than it should at 1,000 servers, 25,000 clients and 40 TB disks.
-[docs/scaling.md](../docs/scaling.md) has the results. Figures marked *loaded* were taken with a load
+[docs/reference/scaling.md](../docs/reference/scaling.md) has the results. Figures marked *loaded* were taken with a load
 average near 100 on 32 cores.
 
 ## How to run 25,000 clients honestly

@@ -32,7 +32,7 @@ The first version, `bench/server_threads --repeats 1`, on an idle 32-core AMD EP
 | Mixed sizes, 75% writes | 19,030 | 56,686 | 2.98 | 160 and 208 |
 | 4 KiB at 2,000 IOPS | | | | 242 and 269 |
 
-The [final version](../docs/server-threads.md#rate) has 3.48 and 2.80: at mixed sizes one thread became faster, and four did not.
+The [final version](../docs/internals/server-threads.md#rate) has 3.48 and 2.80: at mixed sizes one thread became faster, and four did not.
 The likely cost is that large writes are decrypted on one core and hashed and stored on another. The next experiment is to let
 the receiving thread run the disk's loop for them.
 

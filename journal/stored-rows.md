@@ -1,7 +1,7 @@
 # Stored rows
 
 A recovery from an outdated archive guessed lost moves from which copies existed, which caused
-DATA-75. docs/row-recovery.md has the rules that replace the guesses. No option was measured.
+DATA-75. docs/internals/row-recovery.md has the rules that replace the guesses. No option was measured.
 
 - **Location.** A table in reserved blocks would be written in part, but needs reads at each opening
   and its own handling of damage. The disk's record is durable before any later mutation, so a

@@ -48,7 +48,7 @@ check_type_names() {
   fi
 }
 
-# The table in docs/architecture.md orders the directories of src/. Test code is exempt.
+# The table in docs/internals/architecture.md orders the directories of src/. Test code is exempt.
 check_dependencies() {
   git grep --untracked '^#include "[a-z]*/' -- src ':!*_test.cc' ':!*_fixture.h' ':!*/fake_*' ':!*/test_*' |
     awk -F '[/:"]' '
@@ -61,10 +61,10 @@ check_dependencies() {
       }
       { target = $0; sub(/^[^"]*"/, "", target); sub(/\/.*/, "", target) }
       $2 != target && !(row[$2] && row[target] > row[$2]) {
-        print "error: " $0 " contradicts the order in docs/architecture.md" >"/dev/stderr"
+        print "error: " $0 " contradicts the order in docs/internals/architecture.md" >"/dev/stderr"
         has_failed = 1
       }
-      END { exit has_failed }' docs/architecture.md -
+      END { exit has_failed }' docs/internals/architecture.md -
 }
 
 # A module is a header and the source file of the same name.

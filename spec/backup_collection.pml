@@ -1,4 +1,4 @@
-/* Backups of one volume are written, deleted and collected without locks (docs/backup-format.md).
+/* Backups of one volume are written, deleted and collected without locks (docs/reference/backup-format.md).
  * Backup 0 exists. Each later one is based on its predecessor, and refers to every earlier pack.
  * Each step is one request to the target, and a listing reads one backup's records at a time.
  * A process that crashes is one that is never scheduled again. */

@@ -1,4 +1,4 @@
-/* The deletion of a snapshot that has clones (docs/snapshots.md). The snapshot is hidden, and the
+/* The deletion of a snapshot that has clones (docs/operate/snapshots.md). The snapshot is hidden, and the
  * leader releases it when its clone count is 0. A recovery may install an outdated catalog, which is
  * unverified until the latest archive is adopted. No existing clone may read a released snapshot. */
 

@@ -1,4 +1,4 @@
-/* The destruction of one disk's key (docs/disk-keys.md), with one holder of a sealed copy.
+/* The destruction of one disk's key (docs/internals/disk-keys.md), with one holder of a sealed copy.
  * The audit log may record it only while no store has the key, and none gets it afterwards.
  * The key of a registered disk is never erased. check_key_destruction.sh sets DEFECT. */
 

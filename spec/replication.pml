@@ -1,6 +1,6 @@
 /*
- * Rules R1 to R10 of docs/replication.md, for one partition with one chunk of one block.
- * docs/model-checking.md lists the bounds, the abstractions and the properties.
+ * Rules R1 to R10 of docs/internals/replication.md, for one partition with one chunk of one block.
+ * docs/internals/model-checking.md lists the bounds, the abstractions and the properties.
  *
  * The network is implicit. A write or a seal that was sent in an epoch can reach any server in
  * that epoch, at any later time and any number of times, or never. A crashed, paused or

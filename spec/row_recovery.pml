@@ -1,4 +1,4 @@
-/* docs/row-recovery.md for one partition: moves, deletions, and any number of recoveries from any
+/* docs/internals/row-recovery.md for one partition: moves, deletions, and any number of recoveries from any
    earlier row, within MAX_ROWS rows. A set of servers is a bit mask. A row's index is its epoch.
    Invariant: every quorum of the serving row includes a server with the last acknowledged write.
    check_row_recovery.sh checks it, and each mutation. */

@@ -1,5 +1,5 @@
 /* A client of an ended export session reaches no later one, although no gateway can identify it.
- * See "Access tokens" in docs/gateway.md. */
+ * See "Access tokens" in docs/operate/gateway.md. */
 #define none 0
 #define token_forced_detach_revokes_nothing 1
 #define token_kept_at_revoked_gateway 2

@@ -1,4 +1,5 @@
-// Measures one DiskStore without the network. docs/storage-engine.md has the commands and figures.
+// Measures one DiskStore without the network. docs/internals/storage-engine.md has the commands and
+// figures.
 
 #include <malloc.h>
 

@@ -1,7 +1,7 @@
 """Measures whether overload ends by itself, and whether a quiet guest notices its neighbours.
 
 Each case has its own cluster with TLS and emulated disks. Every read is verified. A control offers
-the same load from a few guests with short queues. docs/overload.md explains the figures.
+the same load from a few guests with short queues. docs/internals/overload.md explains the figures.
 """
 
 import argparse

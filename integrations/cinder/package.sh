@@ -13,7 +13,7 @@ umask 022
 chmod 755 "$staging_directory"
 install -D --mode 644 --target-directory "$staging_directory/usr/lib/python3/dist-packages/kobalt_cinder" \
   integrations/cinder/kobalt_cinder/*.py
-install -D --mode 644 --target-directory "$staging_directory/usr/share/doc/kobalt-cinder" docs/openstack.md
+install -D --mode 644 --target-directory "$staging_directory/usr/share/doc/kobalt-cinder" docs/integrate/openstack.md
 mkdir "$staging_directory/DEBIAN"
 cat >"$staging_directory/DEBIAN/control" <<END
 Package: kobalt-cinder

@@ -7,8 +7,8 @@
 
 namespace kobalt {
 
-/// Returns the code that scripts see. The names are stable, and docs/cli.md lists them. Values of
-/// `code` that a script cannot usefully tell apart share one.
+/// Returns the code that scripts see. The names are stable, and docs/reference/cli.md lists them.
+/// Values of `code` that a script cannot usefully tell apart share one.
 std::string_view get_error_code_name(ErrorCode code);
 
 /// Returns {"error": {"code": ..., "message": ...}}.

@@ -6,7 +6,7 @@
 
 namespace kobalt {
 
-// The JSON forms of the monitors' replies. Scripts depend on the keys; see docs/cli.md.
+// The JSON forms of the monitors' replies. Scripts depend on the keys; see docs/reference/cli.md.
 
 using FindingList = google::protobuf::RepeatedPtrField<proto::BlockFinding>;
 

@@ -9,7 +9,7 @@
 
 namespace kobalt {
 
-// What makes a late request harmless. See "Sequences" in docs/api.md.
+// What makes a late request harmless. See "Sequences" in docs/integrate/api.md.
 
 /// Runs `operation`, and adds the header Kobalt-Sequence to its response. A destructive operation
 /// needs that header in its request, and runs with it as the session's known sequence.

@@ -11,7 +11,8 @@
 
 namespace kobalt {
 
-// What makes the repetition of a request safe, on any monitor. See "Retries" in docs/api.md.
+// What makes the repetition of a request safe, on any monitor. See "Retries" in
+// docs/integrate/api.md.
 
 /// Part of the holder's name in the temporary attachments of the API's workflows.
 inline constexpr std::string_view kApiHolderMark = "the API of ";

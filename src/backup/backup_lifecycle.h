@@ -6,7 +6,7 @@
 #include "backup/backup_content.h"
 
 // Creates and deletes backups without locks. Any number of processes, of any cluster, may call
-// these functions at once, and stop at any point. docs/backup-format.md has the protocol.
+// these functions at once, and stop at any point. docs/reference/backup-format.md has the protocol.
 
 namespace kobalt {
 

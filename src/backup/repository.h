@@ -49,7 +49,7 @@ struct StoredBackup {
   proto::BackupManifest manifest;
 };
 
-// The keys of docs/backup-format.md.
+// The keys of docs/reference/backup-format.md.
 std::string get_record_key(BackupId id, BackupRecordKind kind);
 std::string get_pack_prefix(std::uint64_t family);
 std::string get_pack_key(const proto::FrameLocation& frame);

@@ -10,7 +10,7 @@ struct ReportFormat {
   bool has_histograms = false;
 };
 
-/// Prints the result of `kobalt bench`. docs/benchmarking.md describes the JSON keys.
+/// Prints the result of `kobalt bench`. docs/reference/benchmarking.md describes the JSON keys.
 void print_load_report(const LoadReport& report, const ReportFormat& format);
 
 }  // namespace kobalt

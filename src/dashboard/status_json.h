@@ -8,7 +8,7 @@
 namespace kobalt {
 
 // The forms that the command line and the status page share. Scripts depend on the keys; see
-// docs/cli.md.
+// docs/reference/cli.md.
 
 using Json = nlohmann::ordered_json;
 

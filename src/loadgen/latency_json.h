@@ -6,7 +6,7 @@
 
 namespace kobalt {
 
-// docs/benchmarking.md lists the keys.
+// docs/reference/benchmarking.md lists the keys.
 
 double convert_to_microseconds(Duration duration);
 nlohmann::ordered_json convert_to_json(const Histogram& latencies);

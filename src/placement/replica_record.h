@@ -10,7 +10,8 @@
 
 namespace kobalt {
 
-/// What a server stores of a partition of which it is or was a member. See docs/row-recovery.md.
+/// What a server stores of a partition of which it is or was a member. See
+/// docs/internals/row-recovery.md.
 struct ReplicaRecord {
   /// The latest serving row with the server or, once it has left, the first one without it.
   PartitionRow row;

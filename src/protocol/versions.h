@@ -8,7 +8,8 @@
 namespace kobalt {
 
 /// Numbers the protocols and formats of a release. A cluster has the version to which its last
-/// upgrade was finalized, and a connection the lower one of its two ends. See docs/upgrading.md.
+/// upgrade was finalized, and a connection the lower one of its two ends. See
+/// docs/operate/upgrading.md.
 enum class ClusterVersion : std::uint8_t {
   /// Release 0.1.0.
   kVersion1 = 1,

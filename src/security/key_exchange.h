@@ -13,7 +13,7 @@ namespace kobalt {
 enum class ConnectionSide : std::uint8_t { kCaller, kListener };
 
 /// What each end sends first: a Handshake, the role, the credential id, the oldest and the newest
-/// key version, and a nonce. docs/wire-protocol.md has the layout.
+/// key version, and a nonce. docs/reference/wire-protocol.md has the layout.
 using Hello = std::array<std::byte, 64>;
 
 /// The outcome of an exchange of hellos. The secrets depend on both hellos, so they are useless for

@@ -12,7 +12,7 @@
 namespace kobalt {
 
 /// Keeps the server's ReplicaRecords in the record of each of its disks. A recovery from an
-/// outdated archive finds the lost moves in them. See docs/row-recovery.md.
+/// outdated archive finds the lost moves in them. See docs/internals/row-recovery.md.
 class RowStore {
  public:
   /// `save_handler` runs whenever a disk has made the records durable.

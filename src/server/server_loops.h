@@ -13,7 +13,8 @@
 namespace kobalt {
 
 /// The remote loops of a server process: one per thread for accepted connections, and one per disk.
-/// See docs/server-threads.md. It is used on the main loop, and destroyed after the pool has run.
+/// See docs/internals/server-threads.md. It is used on the main loop, and destroyed after the pool
+/// has run.
 class ServerLoops {
  public:
   /// Further disks share these loops, each of which has an io_uring instance.

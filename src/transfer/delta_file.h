@@ -12,7 +12,7 @@
 namespace kobalt {
 
 // A delta file holds the changes between two snapshots of a volume: from its *base* to its
-// *result*. docs/delta-format.md has the formats.
+// *result*. docs/reference/delta-format.md has the formats.
 
 inline constexpr std::string_view kDeltaMagic = "KOBALTDF";
 

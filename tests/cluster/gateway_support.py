@@ -18,8 +18,8 @@ TCP_PORTS = itertools.count(11000)
 
 
 def get_examples(page_name, heading, language):
-    """Returns the code blocks of one section of a page in docs/."""
-    page = (REPOSITORY_DIRECTORY / "docs" / page_name).read_text()
+    """Returns the code blocks of one section of a page in docs/integrate/."""
+    page = (REPOSITORY_DIRECTORY / "docs" / "integrate" / page_name).read_text()
     section = page.split(f"## {heading}\n")[1].split("\n## ")[0]
     return re.findall(f"```{language}\n(.*?)```", section, re.DOTALL)
 

@@ -1,4 +1,4 @@
-"""docs/deployment.md, with a directory and a loopback address for each machine."""
+"""docs/operate/deployment.md, with a directory and a loopback address for each machine."""
 
 import contextlib
 import fcntl

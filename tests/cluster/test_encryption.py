@@ -1,4 +1,4 @@
-"""docs/encryption.md: encrypted disks and the custody of their keys."""
+"""docs/operate/encryption.md: encrypted disks and the custody of their keys."""
 
 import os
 import shutil

@@ -20,7 +20,7 @@ from verified_load import (
 )
 
 DISK_BYTES = 64 << 20
-# See docs/disk-format.md.
+# See docs/reference/disk-format.md.
 LOG_OFFSETS = range(32 * BLOCK_BYTES, 32 * BLOCK_BYTES + DISK_BYTES // 16, BLOCK_BYTES)
 LOG_POSITION_FIELD = slice(40, 48)
 

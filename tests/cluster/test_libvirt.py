@@ -1,4 +1,4 @@
-"""The examples of docs/libvirt.md, on hypervisors that are namespaces of this machine."""
+"""The examples of docs/integrate/libvirt.md, on hypervisors that are namespaces of this machine."""
 
 import contextlib
 import itertools

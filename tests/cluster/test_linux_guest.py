@@ -30,7 +30,7 @@ def build_root_image(root_directory, image_path, init_name, *options):
 
 
 def build_qemu_command(uri):
-    """The disk options are those of docs/qemu.md."""
+    """The disk options are those of docs/integrate/qemu.md."""
     disk_options = f"file={uri},file.reconnect-delay=120,format=raw,cache=none,discard=unmap"
     return [
         *("qemu-system-x86_64", "-accel", "tcg", "-M", "q35", "-m", "256", "-nic", "none"),

@@ -1,4 +1,4 @@
-"""docs/operations.md: "A monitor is dead" and "etcd is lost", with several monitors missing."""
+"""docs/operate/operations.md: "A monitor is dead" and "etcd is lost", without several monitors."""
 
 import contextlib
 import json

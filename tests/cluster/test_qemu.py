@@ -1,4 +1,4 @@
-"""The examples of docs/qemu.md, with a Linux guest that verifies its disk."""
+"""The examples of docs/integrate/qemu.md, with a Linux guest that verifies its disk."""
 
 import concurrent.futures
 import contextlib

@@ -1,4 +1,4 @@
-"""docs/sites.md: placement over sites and two racks, labelling, and the loss of a site."""
+"""docs/operate/sites.md: placement over sites and two racks, labelling, and the loss of a site."""
 
 import collections
 import random

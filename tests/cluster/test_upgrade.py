@@ -1,4 +1,4 @@
-"""The procedure of docs/upgrading.md, from the real programs of the previous release."""
+"""The procedure of docs/operate/upgrading.md, from the real programs of the previous release."""
 
 import contextlib
 import functools

@@ -1,4 +1,4 @@
-"""The caller's end of docs/wire-protocol.md, for a cluster without TLS."""
+"""The caller's end of docs/reference/wire-protocol.md, for a cluster without TLS."""
 
 import hmac
 import json

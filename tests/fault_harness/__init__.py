@@ -1,5 +1,5 @@
 """Black-box fault harness: records NBD histories under faults and checks them.
 
 It follows the documentation alone, and uses only the programs' command lines and NBD.
-docs/fault-harness.md explains how to run it.
+docs/internals/fault-harness.md explains how to run it.
 """

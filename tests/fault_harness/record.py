@@ -30,7 +30,7 @@ SNAPSHOT_ATTACHMENT = 0
 
 
 class Promise(StrEnum):
-    """The properties that a record is checked against; docs/guarantees.md defines them."""
+    """The properties that a record is checked against. See docs/reference/guarantees.md."""
 
     INTEGRITY = "integrity"
     LINEARIZABILITY = "linearizability"

@@ -1,4 +1,4 @@
-"""Damage to one kind of structure on a disk, as docs/disk-format.md describes them."""
+"""Damage to one kind of structure on a disk, as docs/reference/disk-format.md describes them."""
 
 import os
 import random

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs Debian's unpatched Nova, Cinder and Tempest on a development cluster. docs/openstack.md lists
+# Runs Debian's unpatched Nova, Cinder and Tempest on a development cluster. docs/integrate/openstack.md lists
 # the steps and the stand-ins. It needs root. The logs are in build/openstack/logs.
 #
 # Usage: tests/openstack/run.sh [server | tempest]

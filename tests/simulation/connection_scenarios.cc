@@ -1,4 +1,4 @@
-// Dead connections and exhausted request memory. See docs/wire-protocol.md.
+// Dead connections and exhausted request memory. See docs/reference/wire-protocol.md.
 #include "protocol/messages/monitor_methods.h"
 #include "simulation/fault_schedule.h"
 #include "simulation/scenario.h"

@@ -1,4 +1,4 @@
-// Many guests with deep queues on disks and links of finite speed. See docs/overload.md.
+// Many guests with deep queues on disks and links of finite speed. See docs/internals/overload.md.
 #include <spdlog/spdlog.h>
 
 #include "base/units.h"

@@ -12,8 +12,9 @@
 
 namespace kobalt {
 
-/// Checks the no-stall rule of docs/guarantees.md for as long as it exists: no operation of a guest
-/// waits longer than the bound while each chunk that it needs has one quorum that stays usable.
+/// Checks the no-stall rule of docs/reference/guarantees.md for as long as it exists: no operation
+/// of a guest waits longer than the bound while each chunk that it needs has one quorum that stays
+/// usable.
 ///
 /// A quorum is usable if its servers vote for the chunk in the newest epoch that any of them has,
 /// have an undamaged disk with room for the operation, and reach the client and each other.

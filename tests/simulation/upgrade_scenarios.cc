@@ -1,4 +1,4 @@
-// Upgrades from the previous release. See docs/upgrading.md.
+// Upgrades from the previous release. See docs/operate/upgrading.md.
 #include <algorithm>
 
 #include "protocol/messages/upgrade_methods.h"

@@ -1,1 +1,1 @@
-"""The OpenStack Cinder driver of Kobalt. See docs/openstack.md."""
+"""The OpenStack Cinder driver of Kobalt. See docs/integrate/openstack.md."""

@@ -1,4 +1,4 @@
-"""A client of Kobalt's management API (docs/api.md)."""
+"""A client of Kobalt's management API (docs/integrate/api.md)."""
 
 import json
 import time

@@ -3,7 +3,7 @@
 #include "admin/backup/backup_requests.h"
 #include "dashboard/status_json.h"
 
-// Scripts depend on the keys; see docs/backups.md.
+// Scripts depend on the keys; see docs/operate/backups.md.
 
 namespace kobalt {
 

@@ -9,7 +9,7 @@
 namespace kobalt {
 
 /// Thresholds that affect latency and never correctness. The simulator shrinks them, so that the
-/// paths behind them run often. docs/client.md explains each.
+/// paths behind them run often. docs/internals/client.md explains each.
 struct ClientTuning {
   Duration min_hedge_delay = std::chrono::milliseconds(2);
   Duration min_write_stall_delay = std::chrono::milliseconds(10);

@@ -13,7 +13,8 @@
 namespace kobalt {
 
 /// A Volume that outlasts its attachments, so that two clients can use it alternately. While it is
-/// not shared, it keeps its one attachment and sends nothing of its own. See docs/migration.md.
+/// not shared, it keeps its one attachment and sends nothing of its own. See
+/// docs/integrate/migration.md.
 ///
 /// Operations that wait for a handover when the volume is detached fail with kFailedPrecondition.
 class SharedVolume final : public Volume {

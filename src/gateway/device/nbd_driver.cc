@@ -137,7 +137,7 @@ Result<void> check_nbd_driver() {
   if (!has_admin_capability()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "--protocol device needs a gateway with CAP_SYS_ADMIN; see "
-                      "docs/kernel-device.md");
+                      "docs/integrate/kernel-device.md");
   }
   return {};
 }

@@ -26,7 +26,7 @@ std::optional<std::string> read_domain_uuid(std::uint32_t pid);
 
 /// Brings one disk of a libvirt guest to a running state, on a connection with the volume's size.
 /// libvirt 9.0 gives QEMU no reconnect delay, so the loss of a connection pauses the guest, and NBD
-/// states a size only in its handshake. See docs/libvirt.md.
+/// states a size only in its handshake. See docs/integrate/libvirt.md.
 ///
 /// Each pass decides from the guest's present state, so another gateway process can continue.
 class GuestRecovery {

@@ -9,7 +9,7 @@
 namespace kobalt {
 
 // The access token and the export records of a volume, as gateways become and cease to be its
-// members: its holder or its standby. See "Access tokens" in docs/gateway.md.
+// members: its holder or its standby. See "Access tokens" in docs/operate/gateway.md.
 
 bool is_member(const proto::VolumeRecord& volume, const std::string& gateway_name);
 

@@ -9,7 +9,7 @@
 namespace kobalt {
 
 // Two clients that share a volume through handovers: the holder and the standby. See
-// docs/migration.md.
+// docs/integrate/migration.md.
 
 Result<proto::VolumeInfo> join_volume(ChangeDraft& draft, const proto::SharingRequest& request);
 

@@ -5,7 +5,8 @@
 namespace kobalt {
 
 // An archive is the latest if the servers that have reported intersect all of its quorums, and none
-// of them knows a later change. See "Recovery" in docs/control-plane.md and spec/archive_proof.pml.
+// of them knows a later change. See "Recovery" in docs/internals/control-plane.md and
+// spec/archive_proof.pml.
 
 /// Returns whether every quorum of the present and the previous sets has a server that `is_member`.
 bool intersects_every_quorum(const proto::CommitHistory& commits, ServerPredicate is_member);

@@ -10,7 +10,7 @@
 
 namespace kobalt {
 
-// Who makes up the commit quorum. See "The commit quorum" in docs/control-plane.md.
+// Who makes up the commit quorum. See "The commit quorum" in docs/internals/control-plane.md.
 
 inline constexpr std::size_t kWitnessCount = 5;
 

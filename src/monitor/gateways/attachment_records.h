@@ -6,7 +6,8 @@
 
 namespace kobalt {
 
-// See "Attachment records" in docs/gateway.md. An operation that fails leaves the draft unchanged.
+// See "Attachment records" in docs/operate/gateway.md. An operation that fails leaves the draft
+// unchanged.
 
 proto::AttachmentList list_attachments(const ClusterState& state,
                                        const proto::ListAttachmentsRequest& request);

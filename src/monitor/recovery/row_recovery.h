@@ -10,7 +10,7 @@
 
 namespace kobalt {
 
-// The decisions of docs/row-recovery.md, as pure functions.
+// The decisions of docs/internals/row-recovery.md, as pure functions.
 
 /// A decoded proto::ReplicaInventory.
 struct Inventory {

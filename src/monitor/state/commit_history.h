@@ -7,7 +7,7 @@
 
 namespace kobalt {
 
-// The ancestry of a state. See "The commit quorum" in docs/control-plane.md.
+// The ancestry of a state. See "The commit quorum" in docs/internals/control-plane.md.
 
 bool is_same_commit(const proto::CommitId& left, const proto::CommitId& right);
 

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kRenewalInterval = std::chrono::seconds(1);
 
-/// See docs/disk-format.md. It fits in one sector.
+/// See docs/reference/disk-format.md. It fits in one sector.
 struct TakeoverMark {
   std::array<char, 8> magic = {'K', 'O', 'B', 'A', 'L', 'T', 'T', 'M'};
   std::uint64_t machine_hash = 0;

@@ -6,7 +6,7 @@
 
 #include "base/types.h"
 
-/// The internals of DiskStore. docs/disk-format.md describes the format.
+/// The internals of DiskStore. docs/reference/disk-format.md describes the format.
 namespace kobalt::storage {
 
 /// The index of a 4 KiB block on the device. 0 means no block, because a superblock is there.
