@@ -16,6 +16,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: 7 partitions have no quorum, and their I/O waits. Run kobalt status.
+              runbook: runbook.md#partitions_stalled
 
   - name: a finding alerts at once, names its cause, and ends with it
     interval: 1m
@@ -24,16 +25,28 @@ tests:
       - {series: 'kobalt_cluster_findings{instance="m1",kind="request_waits",subject="volumes"}', values: "3 3 stale"}
     alert_rule_test:
       - eval_time: 0m
-        alertname: KobaltFaultFound
+        alertname: KobaltPacketLoss
         exp_alerts:
           - exp_labels: {severity: warning, kind: lossy, subject: server 4}
-            exp_annotations: {summary: "lossy: server 4. Run kobalt status."}
+            exp_annotations: {summary: "lossy: server 4. Run kobalt status.", runbook: "runbook.md#lossy"}
       - eval_time: 0m
         alertname: KobaltGuestsAffected
         exp_alerts:
           - exp_labels: {severity: critical, kind: request_waits, subject: volumes}
-            exp_annotations: {summary: "request_waits: 3 findings about volumes. Run kobalt status."}
-      - {eval_time: 3m, alertname: KobaltFaultFound}
+            exp_annotations: {summary: "request_waits: volumes. Run kobalt status.", runbook: "runbook.md#request_waits"}
+      - {eval_time: 3m, alertname: KobaltPacketLoss}
+
+  - name: routine work alerts only if it lasts
+    interval: 1m
+    input_series:
+      - {series: 'kobalt_cluster_findings{instance="m1",kind="placement_pending",subject="the cluster"}', values: "1x20"}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: KobaltPlacementPending}
+      - eval_time: 16m
+        alertname: KobaltPlacementPending
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: placement_pending, subject: the cluster}
+            exp_annotations: {summary: "placement_pending: the cluster. Run kobalt status.", runbook: "runbook.md#placement_pending"}
 
   - name: a failover is not the loss of the leader
     interval: 1m
@@ -86,7 +99,7 @@ tests:
         alertname: KobaltServerDown
         exp_alerts:
           - exp_labels: {severity: warning, server: "1", host: a, rack: r}
-            exp_annotations: {summary: Server 1 on a is down.}
+            exp_annotations: {summary: Server 1 on a is down., runbook: "runbook.md#server_down"}
       - eval_time: 15m
         alertname: KobaltServerSlow
         exp_alerts:
@@ -105,6 +118,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: A rebuild has stopped with 40 partitions left. Run kobalt status.
+              runbook: runbook.md#partitions_moving
 
   - name: space and disks, where a starting server has no failed disk
     interval: 1m
@@ -124,7 +138,7 @@ tests:
         alertname: KobaltClusterNearlyFull
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: 80% of the raw space is used. Add servers.}
+            exp_annotations: {summary: 80% of the raw space is used. Add servers., runbook: "runbook.md#low_space"}
       - eval_time: 5m
         alertname: KobaltDiskFull
         exp_alerts:
@@ -134,7 +148,7 @@ tests:
         alertname: KobaltDiskFailed
         exp_alerts:
           - exp_labels: {severity: warning, instance: s1, disk: b}
-            exp_annotations: {summary: Disk b of s1 is not in use. Replace it.}
+            exp_annotations: {summary: Disk b of s1 is not in use. Replace it., runbook: "runbook.md#disk_absent"}
 
   - interval: 1m
     input_series:
@@ -145,4 +159,4 @@ tests:
         alertname: KobaltBackupOverdue
         exp_alerts:
           - exp_labels: {severity: warning, policy: daily}
-            exp_annotations: {summary: 2 volumes of policy daily lack a recent backup. Run kobalt backup status.}
+            exp_annotations: {summary: 2 volumes of policy daily lack a recent backup. Run kobalt backup status., runbook: "runbook.md#backup_overdue"}

@@ -1,3 +1,5 @@
+#include <absl/container/flat_hash_set.h>
+
 #include "admin/health.h"
 #include "admin/proto_json.h"
 #include "admin/upgrade.h"
@@ -5,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/session_action.h"
+#include "protocol/finding_kinds.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -51,6 +54,13 @@ void print_status(const proto::ClusterStatus& status, const Addresses& down_moni
   for (const proto::StalledPartition& partition : status.stalled_partitions()) {
     rows.push_back(
         {"Stalled", fmt::format("partition {}: {}", partition.partition_id(), partition.reason())});
+  }
+  absl::flat_hash_set<std::string_view> shown_kinds;
+  for (const proto::Finding& finding : status.findings()) {
+    if (shown_kinds.insert(finding.kind()).second) {
+      rows.push_back({"Remedy", fmt::format("{}: {}", finding.kind(),
+                                            get_finding_kind(finding.kind()).remedy)});
+    }
   }
   print_table(rows);
 }

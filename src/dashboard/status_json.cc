@@ -6,6 +6,8 @@
 
 #include <cmath>
 
+#include "protocol/finding_kinds.h"
+
 namespace kobalt {
 namespace {
 
@@ -63,8 +65,12 @@ Json convert_to_json(const proto::ClusterStatus& status) {
   }
   Json findings = Json::array();
   for (const proto::Finding& finding : status.findings()) {
-    findings.push_back(
-        {{"kind", finding.kind()}, {"subject", finding.subject()}, {"text", finding.text()}});
+    const FindingKind& kind = get_finding_kind(finding.kind());
+    findings.push_back({{"kind", finding.kind()},
+                        {"severity", get_severity_name(kind.severity)},
+                        {"subject", finding.subject()},
+                        {"text", finding.text()},
+                        {"remedy", kind.remedy}});
   }
   Json stalled_volumes = Json::array();
   Json waiting_requests = Json::array();

@@ -11,6 +11,14 @@ from namespaced_cluster import create_namespaced_cluster
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and group ids need root")
 
 VOLUME_BYTES = 32 * MIB
+# Work that follows from a fault or from a new server, and names no cause.
+WORK_KINDS = {
+    "disks_moving",
+    "partitions_degraded",
+    "partitions_moving",
+    "placement_pending",
+    "probing_servers",
+}
 
 
 @pytest.fixture
@@ -20,7 +28,8 @@ def unstarted_cluster(tmp_path):
 
 
 def list_findings(cluster):
-    return [finding["text"] for finding in cluster.get_status()["findings"]]
+    findings = cluster.get_status()["findings"]
+    return [finding["text"] for finding in findings if finding["kind"] not in WORK_KINDS]
 
 
 def wait_for_findings(cluster, *expected):

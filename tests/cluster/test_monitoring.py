@@ -120,6 +120,29 @@ def test_dead_etcd_member_monitor_and_gateway_are_named(start_cluster):
     cluster.run_kobalt("server", "ok-to-stop", "1")
 
 
+def test_every_problem_is_a_finding_and_health_is_the_worst_severity(start_cluster):
+    cluster = start_cluster(servers=3)
+    for name, health, kind in (
+        ("server-1", "degraded", "partitions_degraded"),
+        ("server-2", "unavailable", "partitions_stalled"),
+    ):
+        cluster.kill_processes(name)
+        subject = name.replace("-", " ")
+        cluster.wait_for_problem(f"{subject} is down")
+        status = cluster.get_status()
+        findings = status["findings"]
+        assert [each["text"] for each in findings] == status["problems"]
+        causes = {(each["kind"], each["subject"]) for each in findings}
+        assert causes >= {("server_down", subject), (kind, "the cluster")}
+        assert all(each["remedy"] for each in findings)
+        severities = [each["severity"] for each in findings]
+        worst_severity = max(severities, key=["notice", "degraded", "unavailable"].index)
+        assert status["health"] == worst_severity == health
+    assert cluster.run_kobalt("status").stdout.count("server_down: Start the server") == 1
+    series = 'kobalt_cluster_findings{kind="server_down",subject="server 2"}'
+    wait_until(lambda: series in scrape_metrics(cluster, "monitor-1"), "the metrics name server 2")
+
+
 def test_errors_of_a_fenced_guest_are_counted(start_cluster):
     cluster = start_cluster(servers=3, gateways=2)
     handle = connect_nbd(cluster.create_and_attach_volume(MIB))

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "protocol/finding_kinds.h"
 #include "protocol/messages/probe_methods.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
@@ -14,12 +15,15 @@ using namespace std::chrono_literals;
 
 constexpr Duration kDetectionTimeout = 30s;
 
-/// Returns "KIND: SUBJECT" for each finding.
+/// Returns "KIND: SUBJECT" for each finding that names a cause, and not its effect on the
+/// partitions.
 std::vector<std::string> list_findings(Simulation& simulation) {
   const proto::ClusterStatus status = simulation.cluster.get_operator().execute_request(kGetStatus);
   std::vector<std::string> findings;
   for (const proto::Finding& finding : status.findings()) {
-    findings.push_back(finding.kind() + ": " + finding.subject());
+    if ((get_finding_kind(finding.kind()).flags & FindingKind::kIsLogged) != 0) {
+      findings.push_back(finding.kind() + ": " + finding.subject());
+    }
   }
   return findings;
 }

@@ -4,6 +4,7 @@
 
 #include "base/map_lookup.h"
 #include "monitor/servers/disk_listing.h"
+#include "protocol/finding_kinds.h"
 
 namespace kobalt {
 namespace {
@@ -78,7 +79,9 @@ ConditionTracker::Conditions ConditionTracker::list_conditions(
     add_disks(server_id, conditions);
   }
   for (const proto::Finding& finding : status.findings()) {
-    add_finding(finding, conditions);
+    if ((get_finding_kind(finding.kind()).flags & FindingKind::kIsLogged) != 0) {
+      add_finding(finding, conditions);
+    }
   }
   return conditions;
 }

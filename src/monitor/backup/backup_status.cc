@@ -129,7 +129,7 @@ void add_backup_status(const ClusterState& state, const BackupScheduler& schedul
     findings.push_back(make_finding("no_backup_worker", "the cluster",
                                     "has no backup worker; start `kobalt backup worker`"));
   }
-  add_findings(findings, Severity::kNotice, status);
+  add_findings(findings, status);
 }
 
 }  // namespace kobalt

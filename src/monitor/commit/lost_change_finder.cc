@@ -146,18 +146,17 @@ void LostChangeFinder::add_to_status(proto::ClusterStatus& status) const {
                        "may read as a mixture of states if it is accepted"));
     }
   }
-  add_findings(findings, Severity::kDegraded, status);
-  findings.clear();
+  const bool is_accepted = state_.get_commits().lost_changes().is_accepted();
   for (const VolumeId volume_id : unknown_volume_ids_) {
     if (!state_.get_volumes().contains(volume_id) && !state_.is_deleted(volume_id)) {
       findings.push_back(make_finding(
-          "unknown_volume", fmt::format("volume_id={}", volume_id),
+          is_accepted ? FindingName("lost_volume") : FindingName("unknown_volume"),
+          fmt::format("volume_id={}", volume_id),
           "has data, but the recovery has lost its record; the data is kept until a server with "
           "a later archive starts, and `kobalt volume accept --all` acknowledges the loss"));
     }
   }
-  const bool is_accepted = state_.get_commits().lost_changes().is_accepted();
-  add_findings(findings, is_accepted ? Severity::kNotice : Severity::kDegraded, status);
+  add_findings(findings, status);
 }
 
 }  // namespace kobalt

@@ -23,7 +23,7 @@ class KeySurvey {
   void add_server(ServerId server_id, const proto::ServerRecord& record) {
     if (const proto::KeyInventory* inventory = custody_.find_inventory(server_id);
         inventory != nullptr && !inventory->error().empty()) {
-      failures_.push_back(make_finding("key_store", fmt::format("server {}", server_id),
+      findings_.push_back(make_finding("key_store", fmt::format("server {}", server_id),
                                        "cannot save disk keys: " + inventory->error()));
     }
     for (const proto::DiskReport& disk : tracker_.get_view(server_id).get_disk_reports()) {
@@ -59,7 +59,7 @@ class KeySurvey {
                           : 0;
     }
     if (is_leaving) {
-      notices_.push_back(make_finding(
+      findings_.push_back(make_finding(
           "key_remains", subject,
           fmt::format("(serial {}) has left the cluster, but its key remains on {}; see `kobalt "
                       "disk key forget`",
@@ -67,7 +67,7 @@ class KeySurvey {
     } else if (has_source && custody_.select_holder(owner_id, key)) {
       has_pending_work_ = true;
     } else if (sealed_count == 0) {
-      failures_.push_back(
+      findings_.push_back(
           make_finding("key_unprotected", subject, "has no copy of its key on another host"));
     }
   }
@@ -75,13 +75,13 @@ class KeySurvey {
   void add_to_status(bool is_paused, proto::ClusterStatus& status) {
     if (custody_.get_recovery_public_key().empty()) {
       if (encrypted_count_ > 0) {
-        failures_.push_back(make_finding(
+        findings_.push_back(make_finding(
             "key_unprotected", "cluster",
             "has encrypted disks, and has lost its recovery key; run `kobalt cluster encrypt`"));
       }
       has_pending_work_ = false;
     } else if (unencrypted_count_ > 0) {
-      notices_.push_back(make_finding(
+      findings_.push_back(make_finding(
           "unencrypted", "cluster",
           fmt::format("has {} disks that are not encrypted yet{}", unencrypted_count_,
                       is_paused        ? "; `kobalt cluster encrypt` continues their conversion"
@@ -89,12 +89,10 @@ class KeySurvey {
                                        : "; the next one starts when every server is up, and the "
                                          "other disks have room for its data on three hosts")));
     }
-    add_findings(failures_, Severity::kDegraded, status);
-    add_findings(notices_, Severity::kNotice, status);
+    add_findings(findings_, status);
     if (has_pending_work_ && status.is_fully_replicated()) {
-      status.add_problems("disk keys are being copied or erased");
-      status.set_health(std::min(status.health(), proto::HEALTH_DEGRADED));
-      status.set_is_fully_replicated(false);
+      add_finding(make_cluster_finding("keys_changing", "disk keys are being copied or erased"),
+                  status);
     }
   }
 
@@ -106,8 +104,7 @@ class KeySurvey {
 
   const ServerTracker& tracker_;
   const KeyCustody& custody_;
-  std::vector<proto::Finding> failures_;
-  std::vector<proto::Finding> notices_;
+  std::vector<proto::Finding> findings_;
   std::size_t encrypted_count_ = 0;
   std::size_t unencrypted_count_ = 0;
   bool is_converting_ = false;

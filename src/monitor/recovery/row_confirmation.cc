@@ -152,7 +152,7 @@ void RowConfirmation::add_to_status(proto::ClusterStatus& status) const {
                     "disks, or run `kobalt cluster accept-loss`",
                     partition_count)));
   }
-  add_findings(findings, Severity::kDegraded, status);
+  add_findings(findings, status);
 }
 
 }  // namespace kobalt

@@ -56,6 +56,24 @@ std::pair<proto::DiskStatusState, std::string> classify_disk(const proto::DiskRe
           is_nearly_full(disk) ? "is over 85% full; add disks or servers" : ""};
 }
 
+/// Requires that `disk` has a problem.
+FindingName get_problem_kind(const proto::ListedDisk& disk) {
+  const proto::DiskReport& report = disk.report();
+  if (is_absent(report)) {
+    return "disk_absent";
+  }
+  if (report.partition_count() > 0 && disk.state() == proto::DISK_STATE_SLOW) {
+    return "disk_slow";
+  }
+  if (report.partition_count() > 0 && disk.state() == proto::DISK_STATE_UP &&
+      !report.defect().empty()) {
+    return "disk_unreliable";
+  }
+  return disk.state() == proto::DISK_STATE_UP && is_nearly_full(report)
+             ? FindingName("disk_nearly_full")
+             : FindingName("disk_unused");
+}
+
 /// Returns the reports of a server, or else what its registration says.
 std::vector<proto::DiskReport> collect_reports(const ServerView& view) {
   std::vector<proto::DiskReport> reports(view.get_disk_reports().begin(),
@@ -141,12 +159,12 @@ Result<proto::ListDisksReply> list_disks(const ClusterState& state, const Server
   return reply;
 }
 
-std::vector<std::string> list_disk_problems(const ClusterState& state, const ServerTracker& tracker,
+std::vector<DiskProblem> list_disk_problems(const ClusterState& state, const ServerTracker& tracker,
                                             ServerId server_id) {
-  std::vector<std::string> problems;
+  std::vector<DiskProblem> problems;
   for (const proto::ListedDisk& disk : list_server_disks(state, tracker, server_id)) {
     if (!disk.problem().empty()) {
-      problems.push_back(disk.problem());
+      problems.push_back({get_problem_kind(disk), disk.problem()});
     }
   }
   const ServerView& view = tracker.get_view(server_id);
@@ -159,45 +177,40 @@ std::vector<std::string> list_disk_problems(const ClusterState& state, const Ser
                                                      server_id, id, CopyState::kRecovering);
                                                });
       count > 0) {
-    problems.push_back(fmt::format(
-        "{} partitions are not rebuilt, because their other replicas do not all serve", count));
+    problems.push_back(
+        {"rebuild_blocked",
+         fmt::format("{} partitions are not rebuilt, because their other replicas do not all serve",
+                     count)});
   } else if (!view.missing_partitions.empty() && !view.heartbeat.disk_heartbeat().can_refill()) {
-    problems.push_back(fmt::format("its own disks have no room for {} missing partitions",
-                                   view.missing_partitions.size()));
+    problems.push_back(
+        {"rebuild_blocked", fmt::format("its own disks have no room for {} missing partitions",
+                                        view.missing_partitions.size())});
   } else if (!view.missing_partitions.empty() && view.assessment.has_awaited_disk &&
              std::ranges::none_of(view.missing_partitions, [&](PartitionId id) {
                return state.get_map().rows[id].is_moving();
              })) {
-    problems.push_back(fmt::format(
-        "{} partitions wait for an offline disk; if it is dead, run `kobalt disk remove`",
-        view.missing_partitions.size()));
+    problems.push_back(
+        {"rebuild_blocked",
+         fmt::format(
+             "{} partitions wait for an offline disk; if it is dead, run `kobalt disk remove`",
+             view.missing_partitions.size())});
   }
   return problems;
 }
 
-DiskHealth assess_disk_health(const ClusterState& state, const ServerTracker& tracker) {
-  DiskHealth health;
-  for (const auto& [server_id, entry] : state.get_map().servers) {
-    const ServerView& view = tracker.get_view(server_id);
-    if (!tracker.is_up(server_id)) {
-      continue;
-    }
-    const proto::ServerRecord& record = state.get_servers().at(server_id);
-    bool is_moving_data = view.heartbeat.disk_heartbeat().is_balancing();
-    for (const proto::DiskReport& disk : collect_reports(view)) {
+std::size_t count_balancing_servers(const ClusterState& state, const ServerTracker& tracker) {
+  return std::ranges::count_if(state.get_map().servers, [&](const auto& server) {
+    const ServerView& view = tracker.get_view(server.first);
+    const proto::ServerRecord& record = state.get_servers().at(server.first);
+    const auto is_leaving = [&](const proto::DiskReport& disk) {
       const proto::DiskGoal goal = get_directive(record, disk.disk_id()).goal();
-      const bool is_used = disk.partition_count() > 0;
-      health.has_pending_work |= is_absent(disk);
-      is_moving_data |= goal == proto::DISK_GOAL_REMOVE || goal == proto::DISK_GOAL_ENCRYPT ||
-                        (is_used && goal == proto::DISK_GOAL_DRAIN);
-      const bool is_suspect =
-          !disk.defect().empty() || view.assessment.slow_disk_ids.contains(disk.disk_id());
-      health.needs_attention |= is_nearly_full(disk) || (is_used && is_suspect);
-    }
-    health.has_pending_work |= is_moving_data;
-    health.balancing_server_count += is_moving_data ? 1 : 0;
-  }
-  return health;
+      return goal == proto::DISK_GOAL_REMOVE || goal == proto::DISK_GOAL_ENCRYPT ||
+             (goal == proto::DISK_GOAL_DRAIN && disk.partition_count() > 0) ||
+             (is_absent(disk) && disk.is_erasing());
+    };
+    return tracker.is_up(server.first) && (view.heartbeat.disk_heartbeat().is_balancing() ||
+                                           std::ranges::any_of(collect_reports(view), is_leaving));
+  });
 }
 
 }  // namespace kobalt

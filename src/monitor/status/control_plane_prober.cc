@@ -75,19 +75,15 @@ std::vector<std::string> ControlPlaneProber::list_down(const FailureCounts& fail
 }
 
 void ControlPlaneProber::add_to_status(proto::ClusterStatus& status) const {
-  std::vector<proto::Finding> members;
+  std::vector<proto::Finding> findings;
   for (const std::string& url : list_down(etcd_failures_)) {
-    members.push_back(make_finding("etcd_down", "etcd member " + url,
-                                   "is down; the monitors stop if half of the members are"));
+    findings.push_back(make_finding("etcd_down", "etcd member " + url,
+                                    "is down; the monitors stop if half of the members are"));
   }
-  add_findings(members, Severity::kDegraded, status);
-
-  // Unlike etcd, the monitors need no majority.
-  std::vector<proto::Finding> monitors;
   for (const std::string& address : list_down(monitor_failures_)) {
-    monitors.push_back(make_finding("monitor_down", "monitor " + address, "does not answer"));
+    findings.push_back(make_finding("monitor_down", "monitor " + address, "does not answer"));
   }
-  add_findings(monitors, Severity::kNotice, status);
+  add_findings(findings, status);
 }
 
 bool ControlPlaneProber::is_etcd_at_risk(const std::vector<std::string>& stopping_hosts) const {

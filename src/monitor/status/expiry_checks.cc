@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "monitor/status/findings.h"
+
 namespace kobalt {
 namespace {
 
@@ -26,10 +28,11 @@ void ExpiryChecks::advance_time(TimePoint now, absl::FunctionRef<std::uint64_t()
 
 void ExpiryChecks::add_to_status(proto::ClusterStatus& status) const {
   if (const std::size_t server_count = count_unchecked_servers(overdue_round_); server_count > 0) {
-    status.add_problems(
-        fmt::format("{} servers may still lack the last writes of a lost client", server_count));
-    status.set_health(std::min(status.health(), proto::HEALTH_DEGRADED));
-    status.set_is_fully_replicated(false);
+    add_finding(make_cluster_finding(
+                    "unchecked_writes",
+                    fmt::format("{} servers may still lack the last writes of a lost client",
+                                server_count)),
+                status);
   }
 }
 

@@ -90,7 +90,7 @@ void HolderTable::add_stalled_volumes(proto::ClusterStatus& status) const {
                                                 stalled.holder(), stalled.wait_seconds())));
   }
   status.set_stalled_volume_count(waits_.size());
-  add_findings(findings, Severity::kDegraded, status);
+  add_findings(findings, status);
 }
 
 void HolderTable::add_silent_holders(proto::ClusterStatus& status) const {
@@ -105,7 +105,7 @@ void HolderTable::add_silent_holders(proto::ClusterStatus& status) const {
                        fmt::format("is down, and holds {} volume(s)", volume_count)));
     }
   }
-  add_findings(findings, Severity::kNotice, status);
+  add_findings(findings, status);
 }
 
 }  // namespace kobalt

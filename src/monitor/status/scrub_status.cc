@@ -119,19 +119,16 @@ proto::ScrubStatus build_scrub_status(const ClusterState& state, const ServerTra
 
 void add_scrub_problems(const ClusterState& state, const ServerTracker& tracker,
                         proto::ClusterStatus& status) {
-  std::vector<proto::Finding> damaged;
-  std::vector<proto::Finding> quarantined;
+  std::vector<proto::Finding> findings;
   for (const proto::BlockFinding& range : collect_findings(state, tracker)) {
     const bool is_quarantined = range.kind() == proto::BlockFinding::QUARANTINED;
-    proto::Finding& finding = (is_quarantined ? quarantined : damaged).emplace_back();
-    finding.set_kind(is_quarantined ? "quarantined_blocks" : "damaged_blocks");
-    finding.set_subject("volume " + range.volume_name());
-    finding.set_text(fmt::format("{}: {} bytes at offset {} {}", finding.subject(),
-                                 range.size_bytes(), range.offset_bytes(),
-                                 describe_consequence(range)));
+    const std::string subject = "volume " + range.volume_name();
+    findings.push_back(make_finding_with_text(
+        is_quarantined ? FindingName("quarantined_blocks") : FindingName("damaged_blocks"), subject,
+        fmt::format("{}: {} bytes at offset {} {}", subject, range.size_bytes(),
+                    range.offset_bytes(), describe_consequence(range))));
   }
-  add_findings(damaged, Severity::kDegraded, status);
-  add_findings(quarantined, Severity::kNotice, status);
+  add_findings(findings, status);
   set_scrub_age(state, tracker, status);
 }
 

@@ -16,8 +16,6 @@
 namespace kobalt {
 namespace {
 
-constexpr std::size_t kMaxServerProblems = 20;
-
 std::string_view describe_copy(CopyState state) {
   switch (state) {
     case CopyState::kDown:
@@ -70,103 +68,108 @@ std::string describe_outage(const StatusInputs& inputs, ServerId server_id) {
   if (inputs.tracker.get_running_time() < inputs.tracker.get_view(server_id).start_deadline) {
     consequence += "; it has started, but has not registered yet";
   }
-  return fmt::format("server {} is down; {}", server_id, consequence);
+  return "is down; " + consequence;
 }
 
-std::vector<std::string> list_server_problems(const StatusInputs& inputs) {
-  std::vector<std::string> problems;
+/// Even without partitions, a voter that is down brings the commit quorum closer to its loss.
+bool is_needed(const ClusterState& state, ServerId server_id) {
+  const proto::CommitHistory& commits = state.get_commits();
+  return state.get_partition_count(server_id) > 0 || is_voter(commits.sets(), server_id) ||
+         is_voter(commits.previous_sets(), server_id);
+}
+
+std::vector<proto::Finding> list_server_findings(const StatusInputs& inputs) {
+  std::vector<proto::Finding> findings;
   for (const auto& [server_id, entry] : inputs.state.get_map().servers) {
     const ServerView& view = inputs.tracker.get_view(server_id);
-    if (const int count = inputs.state.get_servers().at(server_id).unsalvaged_partition_ids_size();
-        count > 0) {
-      problems.push_back(
-          fmt::format("server {} has {} copies that release 0.2.0 has not merged; "
-                      "finalizing the upgrade abandons them",
-                      server_id, count));
+    const proto::ServerRecord& record = inputs.state.get_servers().at(server_id);
+    const std::string subject = fmt::format("server {}", server_id);
+    if (const int count = record.unsalvaged_partition_ids_size(); count > 0) {
+      findings.push_back(make_finding("unmerged_copies", subject,
+                                      fmt::format("has {} copies that release 0.2.0 has not "
+                                                  "merged; finalizing the upgrade abandons them",
+                                                  count)));
     }
     if (view.liveness == Liveness::kDown) {
-      problems.push_back(describe_outage(inputs, server_id));
+      findings.push_back(make_finding(is_needed(inputs.state, server_id)
+                                          ? FindingName("server_down")
+                                          : FindingName("empty_server_down"),
+                                      subject, describe_outage(inputs, server_id)));
       continue;
     }
-    if (inputs.state.get_servers().at(server_id).is_replaced()) {
-      problems.push_back(fmt::format("server {} rejoins once it has stayed up", server_id));
+    if (record.is_replaced()) {
+      findings.push_back(
+          make_finding("server_rejoining", subject, "rejoins once it has stayed up"));
     }
     if (inputs.tracker.get_space(server_id).is_nearly_full()) {
-      problems.push_back(fmt::format(
-          "server {} is over 85% full and receives no partitions; add servers", server_id));
+      findings.push_back(make_finding("server_nearly_full", subject,
+                                      "is over 85% full and receives no partitions; add servers"));
     }
-    for (const std::string& problem : list_disk_problems(inputs.state, inputs.tracker, server_id)) {
-      problems.push_back(fmt::format("server {}: {}", server_id, problem));
+    for (const DiskProblem& problem : list_disk_problems(inputs.state, inputs.tracker, server_id)) {
+      findings.push_back(make_finding_with_text(problem.kind, subject,
+                                                fmt::format("{}: {}", subject, problem.text)));
     }
     for (const std::string& problem : view.heartbeat.problems()) {
-      problems.push_back(fmt::format("server {}: {}", server_id, problem));
+      findings.push_back(make_finding_with_text("repair_failing", subject,
+                                                fmt::format("{}: {}", subject, problem)));
     }
   }
-  if (problems.size() > kMaxServerProblems) {
-    const std::size_t omitted_count = problems.size() - kMaxServerProblems;
-    problems.resize(kMaxServerProblems);
-    problems.push_back(fmt::format("{} more problems; see `kobalt server list`", omitted_count));
-  }
-  return problems;
+  return findings;
 }
 
 /// Returns what is wrong with the rows although the planner cannot improve them.
-std::vector<std::string> list_placement_problems(const ClusterState& state) {
-  std::vector<std::string> problems;
+std::vector<proto::Finding> list_placement_findings(const ClusterState& state) {
+  std::vector<proto::Finding> findings;
   if (const std::uint32_t count = count_rows_sharing_host(state.get_map()); count > 0) {
-    problems.push_back(
-        fmt::format("{} partitions have two copies on one host; see `kobalt server list`", count));
+    findings.push_back(make_cluster_finding(
+        "shared_host",
+        fmt::format("{} partitions have two copies on one host; see `kobalt server list`", count)));
   }
   for (const auto& [server_id, entry] : state.get_map().servers) {
     if (const std::size_t count = state.get_partition_count(server_id);
-        count > 0 && problems.size() < kMaxServerProblems &&
-        state.get_servers().at(server_id).membership() == proto::MEMBERSHIP_DRAINING) {
-      problems.push_back(
-          fmt::format("server {} is draining, and still holds {} partitions", server_id, count));
+        count > 0 && state.get_servers().at(server_id).membership() == proto::MEMBERSHIP_DRAINING) {
+      findings.push_back(
+          make_finding("server_draining", fmt::format("server {}", server_id),
+                       fmt::format("is draining, and still holds {} partitions", count)));
     }
   }
-  return problems;
+  return findings;
 }
 
-void add_problems(const StatusInputs& inputs, proto::ClusterStatus& status) {
-  const proto::PartitionCounts& counts = status.partitions();
+std::vector<proto::Finding> list_partition_findings(const StatusInputs& inputs,
+                                                    const proto::PartitionCounts& counts) {
+  std::vector<proto::Finding> findings;
+  const auto add_text = [&](FindingName kind, std::string text) {
+    findings.push_back(make_cluster_finding(kind, std::move(text)));
+  };
   if (counts.stalled() > 0) {
-    status.add_problems(fmt::format("{} partitions have no quorum", counts.stalled()));
+    add_text("partitions_stalled", fmt::format("{} partitions have no quorum", counts.stalled()));
   }
   if (counts.degraded() > 0) {
-    status.add_problems(
+    add_text(
+        "partitions_degraded",
         fmt::format("{} partitions have fewer than three complete replicas", counts.degraded()));
   }
   if (counts.moving() + counts.waiting_to_move() > 0) {
-    status.add_problems(fmt::format("{} partitions are moving and {} wait to move", counts.moving(),
-                                    counts.waiting_to_move()));
+    add_text("partitions_moving", fmt::format("{} partitions are moving and {} wait to move",
+                                              counts.moving(), counts.waiting_to_move()));
   }
   if (const std::uint32_t count = count_rows_sharing_rack(inputs.state.get_map()); count > 0) {
-    status.add_problems(fmt::format(
-        "{} partitions have two copies in one rack, because no other rack has room", count));
+    add_text(
+        "shared_rack",
+        fmt::format("{} partitions have two copies in one rack, because no other rack has room",
+                    count));
   }
   if (inputs.assignment == nullptr) {
-    status.add_problems("the placement is being planned");
+    add_text("placement_pending", "the placement is being planned");
   }
   if (!inputs.membership.is_settled(inputs.state)) {
-    status.add_problems("a server is rejoining or being removed");
+    add_text("membership_changing", "a server is rejoining or being removed");
   }
   if (!inputs.membership.get_refusal_reason().empty()) {
-    status.add_problems("no rebuild starts: " + inputs.membership.get_refusal_reason());
+    add_text("rebuild_refused", "no rebuild starts: " + inputs.membership.get_refusal_reason());
   }
-  for (std::string& problem : list_server_problems(inputs)) {
-    status.add_problems(std::move(problem));
-  }
-}
-
-/// Even without partitions, such a server brings the commit quorum closer to its loss.
-bool is_any_voter_down(const StatusInputs& inputs) {
-  const proto::CommitHistory& commits = inputs.state.get_commits();
-  return std::ranges::any_of(inputs.state.get_map().servers, [&](const auto& server) {
-    const ServerId server_id = server.first;
-    return inputs.tracker.get_view(server_id).liveness == Liveness::kDown &&
-           (is_voter(commits.sets(), server_id) || is_voter(commits.previous_sets(), server_id));
-  });
+  return findings;
 }
 
 void add_counters(proto::ServerCounters& sum, const proto::ServerCounters& counters) {
@@ -219,7 +222,7 @@ void add_view(const ServerView& view, proto::ServerStatus& server) {
 proto::ClusterStatus build_cluster_status(const StatusInputs& inputs) {
   const PartitionSurvey survey =
       survey_partitions(inputs.state.get_map(), inputs.tracker, inputs.assignment);
-  proto::ClusterStatus status;
+  proto::ClusterStatus status = make_healthy_status();
   status.set_epoch(inputs.state.get_map().epoch);
   *status.mutable_partitions() = survey.counts;
   for (const PartitionId partition_id : survey.stalled_partitions) {
@@ -227,28 +230,20 @@ proto::ClusterStatus build_cluster_status(const StatusInputs& inputs) {
     stalled.set_partition_id(partition_id);
     stalled.set_reason(describe_stall(inputs, partition_id));
   }
-  const DiskHealth disks = assess_disk_health(inputs.state, inputs.tracker);
-  const std::vector<std::string> placement_problems = list_placement_problems(inputs.state);
-  if (survey.counts.stalled() > 0) {
-    status.set_health(proto::HEALTH_UNAVAILABLE);
-  } else if (survey.counts.degraded() > 0 || survey.busy_count > 0 || disks.has_pending_work ||
-             !placement_problems.empty() || inputs.assignment == nullptr ||
-             !inputs.membership.is_settled(inputs.state)) {
-    status.set_health(proto::HEALTH_DEGRADED);
-  } else {
-    const bool needs_attention = disks.needs_attention || is_any_voter_down(inputs);
-    status.set_health(needs_attention ? proto::HEALTH_DEGRADED : proto::HEALTH_OK);
-    status.set_is_fully_replicated(true);
-  }
-  add_findings(list_site_outages(inputs.state, inputs.tracker), Severity::kDegraded, status);
-  add_problems(inputs, status);
-  add_findings(list_layout_findings(inputs.state), Severity::kNotice, status);
-  add_findings(list_awaited_members(inputs.state, inputs.tracker), Severity::kDegraded, status);
-  status.mutable_problems()->Add(placement_problems.begin(), placement_problems.end());
-  if (disks.balancing_server_count > 0) {
-    status.add_problems(
-        fmt::format("{} servers are balancing, draining or removing disks; see `kobalt disk list`",
-                    disks.balancing_server_count));
+  add_findings(list_site_outages(inputs.state, inputs.tracker), status);
+  add_findings(list_partition_findings(inputs, survey.counts), status);
+  add_findings(list_server_findings(inputs), status);
+  add_findings(list_layout_findings(inputs.state), status);
+  add_findings(list_awaited_members(inputs.state, inputs.tracker), status);
+  add_findings(list_placement_findings(inputs.state), status);
+  if (const std::size_t count = count_balancing_servers(inputs.state, inputs.tracker); count > 0) {
+    add_finding(
+        make_cluster_finding(
+            "disks_moving",
+            fmt::format(
+                "{} servers are balancing, draining or removing disks; see `kobalt disk list`",
+                count)),
+        status);
   }
   add_scrub_problems(inputs.state, inputs.tracker, status);
   add_server_totals(inputs, status);
@@ -282,8 +277,8 @@ proto::ListServersReply build_server_list(const ClusterState& state, const Serve
     for (proto::ListedDisk& disk : list_server_disks(state, tracker, server_id)) {
       *server.add_listed_disks() = std::move(disk);
     }
-    for (std::string& problem : list_disk_problems(state, tracker, server_id)) {
-      server.add_problems(std::move(problem));
+    for (DiskProblem& problem : list_disk_problems(state, tracker, server_id)) {
+      server.add_problems(std::move(problem.text));
     }
   }
   return reply;

@@ -26,11 +26,12 @@ class StatusReportTest : public MonitorFixture {
     return build_cluster_status({state, tracker, &assignment, policy, 0});
   }
 
-  void expect_problem(const std::string& text) {
+  void expect_problem(const std::string& kind, const std::string& text) {
     const proto::ClusterStatus status = build_status();
     EXPECT_EQ(status.health(), proto::HEALTH_DEGRADED);
     EXPECT_FALSE(status.is_fully_replicated());
     EXPECT_THAT(status.problems(), Contains(HasSubstr(text)));
+    EXPECT_THAT(status.findings(), Contains(testing::Property(&proto::Finding::kind, kind)));
   }
 
   MembershipPolicy policy{tracker, options};
@@ -39,7 +40,7 @@ class StatusReportTest : public MonitorFixture {
 TEST_F(StatusReportTest, UnfinishedDrainIsDegraded) {
   commit_edit(
       [](ChangeDraft& draft) { draft.edit_record(1).set_membership(proto::MEMBERSHIP_DRAINING); });
-  expect_problem("server 1 is draining");
+  expect_problem("server_draining", "server 1 is draining");
   set_row({.replicas = {4, 2, 3}});
   EXPECT_EQ(build_status().health(), proto::HEALTH_OK);
 }
@@ -48,14 +49,14 @@ TEST_F(StatusReportTest, DiskBalancingIsListedAsProblem) {
   proto::HeartbeatRequest heartbeat = make_heartbeat(1);
   heartbeat.mutable_disk_heartbeat()->set_is_balancing(true);
   tracker.record_heartbeat(heartbeat);
-  expect_problem("1 servers are balancing");
+  expect_problem("disks_moving", "1 servers are balancing");
 }
 
 TEST_F(StatusReportTest, TwoCopiesOnOneHostAreDegraded) {
   proto::RegisterServerRequest request = make_registration(3);
   request.set_host("host-1");
   ASSERT_TRUE(commit_registration(request));
-  expect_problem("two copies on one host");
+  expect_problem("shared_host", "two copies on one host");
 }
 
 }  // namespace

@@ -136,20 +136,17 @@ proto::ClusterStatus StatusService::build_status(std::uint64_t check_round) {
   if (std::ranges::any_of(sources_.state.get_map().servers, [this](const auto& server) {
         return server.second.weight > 0 && links_.awaits_verification(server.first);
       })) {
-    status.add_problems("the gateways are probing new servers");
-    status.set_health(std::min(status.health(), proto::HEALTH_DEGRADED));
-    status.set_is_fully_replicated(false);
+    add_finding(make_cluster_finding("probing_servers", "the gateways are probing new servers"),
+                status);
   }
   if (const std::string& outage = sources_.quorum.get_outage(); !outage.empty()) {
-    add_findings({{make_finding("no_commit_quorum", "the cluster", "has " + outage)}},
-                 Severity::kDegraded, status);
-    status.set_is_fully_replicated(false);
+    add_finding(make_finding("no_commit_quorum", "the cluster", "has " + outage), status);
   }
   if (status.used_bytes() > status.capacity_bytes() / 100 * kSpaceAlarmPercent) {
-    add_findings({{make_finding("low_space", "the cluster",
-                                fmt::format("is over {}% full; add servers or delete volumes",
-                                            kSpaceAlarmPercent))}},
-                 Severity::kNotice, status);
+    add_finding(make_finding("low_space", "the cluster",
+                             fmt::format("is over {}% full; add servers or delete volumes",
+                                         kSpaceAlarmPercent)),
+                status);
   }
   std::vector<proto::Finding> maintenance_findings;
   for (const ServerId server_id : add_servers_in_maintenance({})) {
@@ -157,10 +154,10 @@ proto::ClusterStatus StatusService::build_status(std::uint64_t check_round) {
         "maintenance", fmt::format("server {}", server_id),
         fmt::format("is not rebuilt until `kobalt server maintenance off {}`", server_id)));
   }
-  add_findings(list_loss_findings(sources_.state, sources_.tracker), Severity::kDegraded, status);
-  add_findings(maintenance_findings, Severity::kNotice, status);
+  add_findings(list_loss_findings(sources_.state, sources_.tracker), status);
+  add_findings(maintenance_findings, status);
   holders_.add_to_status(status);
-  add_findings(links_.get_diagnosis().findings, Severity::kDegraded, status);
+  add_findings(links_.get_diagnosis().findings, status);
   control_plane_.add_to_status(status);
   was_healthy_ = status.health() == proto::HEALTH_OK;
   return status;
