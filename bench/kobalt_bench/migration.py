@@ -63,9 +63,11 @@ class Benchmark:
         return self.cluster.attach_volume(VOLUME_NAME, "--migrate", "--gateway", gateway_name)
 
     def start_qemu(self, uri: str, *arguments: str) -> guest.Qemu:
+        # The guest verifies its discards, which QEMU ignores by default.
+        drive_options = "file.reconnect-delay=120,format=raw,discard=unmap"
         command = [
             *("qemu-system-x86_64", "-machine", "q35", "-accel", "tcg", *arguments),
-            *("-drive", f"if=none,id=disk,file={uri},file.reconnect-delay=120,format=raw"),
+            *("-drive", f"if=none,id=disk,file={uri},{drive_options}"),
             *("-device", "virtio-blk-pci,drive=disk,id=virtio"),
         ]
         directory = self.cluster.directory / f"qemu-{next(self.qemu_numbers)}"
