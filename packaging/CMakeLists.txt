@@ -23,6 +23,8 @@ install(DIRECTORY udev/ DESTINATION lib/udev/rules.d)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME kobalt)
 install(FILES prometheus/kobalt.rules.yml grafana/kobalt.dashboard.json DESTINATION share/kobalt)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/kobalt)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
+              ${PROJECT_SOURCE_DIR}/KNOWN_ISSUES.md DESTINATION share/doc/kobalt)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Kobalt project")

@@ -1,7 +1,7 @@
 """The mark of an open bug's test, and the steps that those tests share.
 
 Each test checks the correct behaviour with `check_symptom_absent`. Any other exception fails it.
-When its bug is fixed, delete the test and the bug's line in the README's known issues.
+When its bug is fixed, delete the test and the bug's line in KNOWN_ISSUES.md.
 """
 
 import contextlib
