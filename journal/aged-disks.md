@@ -7,7 +7,7 @@ Two layouts were built. *Homes* keep each block near its position in a 1 MiB ext
 holds in one run (`experiments/storage_layout/contiguous_commits.patch`). Both acknowledge a write without its page.
 
 The figures are device reads plus writes per request, as homes / contiguous commits. Each is one run on ext4 of
-`disk-store-bench FILE --size 1GiB load --cached-percent 2 --requests 100000`, with the options in [the docs](../docs/internals/storage-engine.md#device-operations).
+`disk-store-bench FILE --size 1GiB load --cached-percent 2 --requests 100000`, with the options in [the earlier figures](earlier-figures.md#the-storage-engine-before-the-read-index).
 
 | Disk | Aged 4 KiB write | The same, Zipf | Aged 1 MiB read | Mixed-size write | 1 MiB read after those | 1 MiB write after those |
 |---|---|---|---|---|---|---|

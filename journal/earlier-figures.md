@@ -516,3 +516,19 @@ disk-store-bench /dev/shm/bench --size 931GiB recovery --chunks 192000 --cache 2
 
 Four times the second row gives 24 s for a full 40 TB server with a core per disk. The target is 30 s. The machine was busy, the log was on
 tmpfs, and each layer had one block, so the bitmap was nearly empty. Further snapshots are in layer pages, which a restart does not read.
+
+## Faults of links
+
+On six separate virtual machines with a round trip of 3 ms, TLS, five gateways and a `rebuild_delay` of 20 s, one run
+of a development build gave these times. Two clients each ran `kobalt bench --rate 2000`, with no error. `ok-to-stop` refused in every case.
+
+| Fault of one server | Named after | Gone from status after its end | Longest I/O |
+|---|---|---|---|
+| Cut off from all hypervisors | 10 s | 5 s | 97 ms |
+| Cut off from one peer | 8 s | 3 s | 39 ms |
+| 100 ms late | 6 s | 1 s | 95 ms |
+| Loses 5% of its packets | 7 s | 9 s | 84 ms |
+| Link down for 8 s of every 10 | 2 s; replaced after 46 s | | 87 ms |
+
+In another run, two servers joined while cut off from the hypervisors. Status named both within 10 s, and they received
+no partition until the links were restored.

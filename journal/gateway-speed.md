@@ -29,7 +29,7 @@ QEMU's NBD client. A guest that stays on NBD still has that client; it was not m
 
 So the servers limit this cluster. Several threads give 1.6 times the rate for 2.9 times the gateway's CPU time per I/O.
 That is why a volume gets a helper only when its thread is saturated. The extra cost was not profiled; each helper has its
-own connections and therefore smaller batches. [The comparison with Vitastor](../docs/reference/performance.md#one-volume) is a separate run.
+own connections and therefore smaller batches. [The comparison with Vitastor](earlier-figures.md#one-volume) is a separate run.
 
 ## The cost of helpers
 
