@@ -36,7 +36,7 @@ class NullExport {
   NullExport(const RpcContext& context, std::deque<RpcChannel>& channels, MemoryPool& memory,
              std::uint64_t size_bytes, const std::string& address)
       : volume_(context.loop, channels, size_bytes),
-        server_(context.loop, volume_, gate_, "null", memory, memory),
+        server_(context.loop, volume_, gate_, "null", memory),
         listener_(context.network
                       .listen(address,
                               [this](std::unique_ptr<Stream> stream) {

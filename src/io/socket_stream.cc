@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <cstring>
@@ -193,7 +194,10 @@ ssize_t SocketStream::receive_and_check_sender(const Buffer& buffer) {
 
 void SocketStream::receive_bytes() {
   // The handler may destroy this stream, and keep reading the bytes.
-  const Buffer buffer = receive_buffer_;
+  Buffer buffer = receive_buffer_;
+  if (get_receive_limit_) {
+    buffer = buffer.slice(0, std::min(buffer.size(), get_receive_limit_()));
+  }
   const ssize_t size_bytes = other_sender_handler_
                                  ? receive_and_check_sender(buffer)
                                  : ::recv(get_descriptor(), buffer.data(), buffer.size(), 0);

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <utility>
 
 #include "base/lifetime.h"
 #include "io/linux_event_loop.h"
@@ -32,6 +33,10 @@ class SocketStream final : public Stream, private DescriptorWatcher {
 
   /// After a failed send, the bytes that have arrived are still delivered before handle_close.
   void keep_input_after_send_failure() { keeps_input_ = true; }
+  /// `get_limit` returns the most bytes that the next receive call may deliver, and never 0.
+  void set_receive_limit(absl::AnyInvocable<std::size_t()> get_limit) {
+    get_receive_limit_ = std::move(get_limit);
+  }
   /// Follows adopt_socket, for a Unix socket. `handler` runs once, before the first bytes are
   /// delivered that another process than the connecting one has sent. It must not destroy the
   /// stream.
@@ -83,6 +88,7 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   std::uint8_t remaining_setup_count_ = 0;
   pid_t peer_pid_ = 0;
   Task other_sender_handler_;
+  absl::AnyInvocable<std::size_t()> get_receive_limit_;
   SendQueue queue_;
   Lifetime lifetime_;
 };

@@ -55,7 +55,7 @@ void test_input(ByteReader& input) {
   CheckingVolume volume(process.loop, 1ms);
   CountingGate gate;
   MemoryPool memory(64 * kMiB);
-  nbd::Server server(process.loop, volume, gate, "v", memory, memory);
+  nbd::Server server(process.loop, volume, gate, "v", memory);
   const auto listener = process.network->listen("host:1", [&](std::unique_ptr<Stream> accepted) {
     server.accept_connection(std::move(accepted), make_local_client());
   });

@@ -91,8 +91,9 @@ void test_input(ByteReader& input) {
   vhost_user::Server server(*loop, volume, gate, {"v", "serial"}, memory);
   run_steps(*loop, server, input);
   loop->run_until([&] { return server.get_connection_count() == 0; });
-  loop->run_until(
-      [&] { return memory.try_borrow(nullptr, kPoolBytes, /*has_loan=*/false, loop->get_time()); });
+  loop->run_until([&] {
+    return memory.try_borrow(nullptr, kPoolBytes, /*is_guaranteed=*/false, loop->get_time());
+  });
 }
 
 }  // namespace kobalt

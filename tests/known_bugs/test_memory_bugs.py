@@ -5,23 +5,6 @@ from known_bug import SMALL_CLUSTER, check_symptom_absent, mark_known_bug, try_r
 from verified_load import connect_nbd
 
 REQUEST_BYTES = 32 * MIB
-LIMITED_VOLUME_COUNT = 28
-
-
-@mark_known_bug("HANG-39", is_strict=False)
-def test_large_read_proceeds_beside_many_rate_limited_volumes(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    handles = []
-    for index in range(LIMITED_VOLUME_COUNT):
-        name = f"limited-{index}"
-        cluster.create_volume(name, REQUEST_BYTES)
-        cluster.run_kobalt("volume", "limit", name, "--bandwidth", "64K")
-        handles.append(connect_nbd(cluster.attach_volume(name)))
-        for _ in range(2):
-            try_read(handles[-1], 0, 0.3, REQUEST_BYTES)
-    handle = connect_nbd(cluster.create_and_attach_volume(REQUEST_BYTES))
-    outcome = try_read(handle, 0, size_bytes=REQUEST_BYTES)
-    check_symptom_absent(outcome != "pending", "the read of a volume without a limit hangs")
 
 
 @mark_known_bug("HANG-90", is_strict=False)

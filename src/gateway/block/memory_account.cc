@@ -20,8 +20,8 @@ bool MemoryAccount::try_charge(std::size_t size_bytes) {
   const std::size_t loan_bytes = get_required_loan_bytes(used_bytes_ + size_bytes);
   if (loan_bytes > borrowed_bytes_) {
     if (used_bytes_ + size_bytes > kMaxBytes ||
-        !pool_.try_borrow(this, loan_bytes - borrowed_bytes_, borrowed_bytes_ > 0,
-                          loop_.get_time())) {
+        !pool_.try_borrow(this, loan_bytes - borrowed_bytes_,
+                          /*is_guaranteed=*/borrowed_bytes_ == 0, loop_.get_time())) {
       refusal_time_ = loop_.get_time();
       return false;
     }

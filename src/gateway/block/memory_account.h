@@ -11,6 +11,9 @@
 namespace kobalt {
 
 /// The memory of one volume: a reserve that no other volume can take, and loans from a pool.
+///
+/// Stalled or rate-limited volumes may never return their loans. So an account without a loan gets
+/// one charge of any size, even if the pool is exhausted.
 class MemoryAccount {
  public:
   static constexpr std::size_t kReserveBytes = 2 * kMiB;

@@ -9,10 +9,17 @@ namespace kobalt {
 namespace {
 
 constexpr std::size_t kPoolBytes = 8 * kMiB;
+constexpr std::size_t kWaitingBytes = kPoolBytes / 2;
 constexpr std::size_t kAllBytes = kPoolBytes + MemoryAccount::kReserveBytes;
 
 class MemoryAccountTest : public ::testing::Test {
  protected:
+  void exhaust_pool_and_wait() {
+    ASSERT_TRUE(quiet.try_charge(MemoryAccount::kReserveBytes + kMiB));
+    ASSERT_TRUE(busy.try_charge(kAllBytes - kMiB));
+    ASSERT_FALSE(quiet.try_charge(kWaitingBytes));
+  }
+
   Scheduler scheduler{1};
   SimulatedLoop loop{scheduler};
   MemoryPool pool{kPoolBytes};
@@ -20,38 +27,31 @@ class MemoryAccountTest : public ::testing::Test {
   MemoryAccount quiet{loop, pool};
 };
 
-TEST_F(MemoryAccountTest, ReserveRemainsWhenThePoolIsEmpty) {
+TEST_F(MemoryAccountTest, ReserveAndOneChargeRemainWhenThePoolIsExhausted) {
   ASSERT_TRUE(busy.try_charge(kAllBytes));
   EXPECT_TRUE(quiet.try_charge(MemoryAccount::kReserveBytes));
-  EXPECT_FALSE(busy.is_contended());
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_TRUE(quiet.try_charge(4 * kPoolBytes));
+    EXPECT_FALSE(busy.is_contended());
+    quiet.release_bytes(4 * kPoolBytes);
+  }
+  EXPECT_TRUE(quiet.try_charge(kMiB));
   EXPECT_FALSE(quiet.try_charge(1));
   EXPECT_TRUE(busy.is_contended());
 }
 
 TEST_F(MemoryAccountTest, ReturnedMemoryGoesToTheFirstWaiter) {
-  ASSERT_TRUE(busy.try_charge(kAllBytes));
-  ASSERT_FALSE(quiet.try_charge(kAllBytes));
-  busy.release_bytes(kPoolBytes);
+  exhaust_pool_and_wait();
+  busy.release_bytes(kWaitingBytes);
   EXPECT_FALSE(busy.try_charge(1));
-  EXPECT_TRUE(quiet.try_charge(kAllBytes));
-}
-
-TEST_F(MemoryAccountTest, VolumeWithALoanLeavesTheHeadroomToTheOthers) {
-  constexpr std::size_t kHeadroomBytes = kPoolBytes / 2;
-  MemoryPool divided_pool{kPoolBytes, kHeadroomBytes};
-  MemoryAccount stalled{loop, divided_pool};
-  MemoryAccount other{loop, divided_pool};
-  while (stalled.try_charge(kMiB)) {
-  }
-  EXPECT_TRUE(other.try_charge(MemoryAccount::kReserveBytes + kHeadroomBytes));
+  EXPECT_TRUE(quiet.try_charge(kWaitingBytes));
 }
 
 TEST_F(MemoryAccountTest, WaiterThatStopsTryingLosesItsPosition) {
-  ASSERT_TRUE(busy.try_charge(kAllBytes));
-  ASSERT_FALSE(quiet.try_charge(kAllBytes));
-  busy.release_bytes(kAllBytes);
+  exhaust_pool_and_wait();
+  busy.release_bytes(kWaitingBytes);
   scheduler.run_for(2 * MemoryPool::kWaitTimeout);
-  EXPECT_TRUE(busy.try_charge(kAllBytes));
+  EXPECT_TRUE(busy.try_charge(kWaitingBytes));
 }
 
 }  // namespace

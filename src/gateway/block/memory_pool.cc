@@ -2,30 +2,29 @@
 
 namespace kobalt {
 
-bool MemoryPool::try_borrow(const void* borrower, std::size_t size_bytes, bool has_loan,
+bool MemoryPool::try_borrow(const void* borrower, std::size_t size_bytes, bool is_guaranteed,
                             TimePoint now) {
   const std::scoped_lock lock(mutex_);
   expire_waiters(now);
-  const bool needs_headroom = has_loan && headroom_bytes_ > 0;
-  std::size_t required_bytes = size_bytes + (needs_headroom ? headroom_bytes_ : 0);
+  std::size_t required_bytes = size_bytes;
   auto waiter = waiters_.begin();
   for (; waiter != waiters_.end() && waiter->borrower != borrower; ++waiter) {
-    required_bytes += waiter->needs_headroom && !needs_headroom ? 0 : waiter->size_bytes;
+    required_bytes += waiter->size_bytes;
   }
   if (waiter != waiters_.end()) {
     waiter = waiters_.erase(waiter);
   }
-  if (required_bytes > free_bytes_) {
-    waiters_.insert(waiter, {borrower, size_bytes, needs_headroom, now});
+  if (!is_guaranteed && lent_bytes_ + required_bytes > capacity_bytes_) {
+    waiters_.insert(waiter, {borrower, size_bytes, now});
     return false;
   }
-  free_bytes_ -= size_bytes;
+  lent_bytes_ += size_bytes;
   return true;
 }
 
 void MemoryPool::return_bytes(std::size_t size_bytes) {
   const std::scoped_lock lock(mutex_);
-  free_bytes_ += size_bytes;
+  lent_bytes_ -= size_bytes;
 }
 
 bool MemoryPool::has_waiters(TimePoint now) {

@@ -17,12 +17,10 @@ class MemoryPool {
   /// A borrower that makes no attempt for this long has stopped waiting.
   static constexpr Duration kWaitTimeout = std::chrono::milliseconds(500);
 
-  /// The last `headroom_bytes` are only for borrowers without a loan. Those whose requests are
-  /// stalled or rate-limited may never return theirs, and must not make all others wait.
-  explicit MemoryPool(std::size_t capacity_bytes, std::size_t headroom_bytes = 0)
-      : headroom_bytes_(headroom_bytes), free_bytes_(capacity_bytes) {}
+  explicit MemoryPool(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
-  [[nodiscard]] bool try_borrow(const void* borrower, std::size_t size_bytes, bool has_loan,
+  /// A loan that `is_guaranteed` is never refused, and may exceed the capacity.
+  [[nodiscard]] bool try_borrow(const void* borrower, std::size_t size_bytes, bool is_guaranteed,
                                 TimePoint now);
   void return_bytes(std::size_t size_bytes);
   [[nodiscard]] bool has_waiters(TimePoint now);
@@ -31,15 +29,14 @@ class MemoryPool {
   struct Waiter {
     const void* borrower;
     std::size_t size_bytes;
-    bool needs_headroom;
     TimePoint attempt_time;
   };
 
   void expire_waiters(TimePoint now);
 
-  const std::size_t headroom_bytes_;
+  const std::size_t capacity_bytes_;
   std::mutex mutex_;
-  std::size_t free_bytes_;
+  std::size_t lent_bytes_ = 0;
   std::vector<Waiter> waiters_;
 };
 

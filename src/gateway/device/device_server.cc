@@ -27,8 +27,7 @@ DeviceServer::DeviceServer(LinuxEventLoop& loop, ServerResources& resources, Buf
       volume_(volume),
       volume_name_(state.name()),
       settings_{registry_.format_identifier(state), 0, state.has_snapshot_layer()},
-      server_(loop, volume, *this, state.name(), resources.request_memory,
-              resources.connection_memory),
+      server_(loop, volume, *this, state.name(), resources.request_memory),
       update_timer_(loop) {
   registry_.add_claim(settings_.identifier);
   volume_.set_resize_handler(lifetime_.guard([this] { schedule_update({}); }));

@@ -80,8 +80,7 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
       keeper_(resources.keeper),
       receive_buffer_(std::move(receive_buffer)),
       state_(std::move(state)),
-      server_(loop, volume, gate, state_.name(), resources.request_memory,
-              resources.connection_memory),
+      server_(loop, volume, gate, state_.name(), resources.request_memory),
       listeners_(loop, resources.socket_group,
                  [this](FileDescriptor socket, const proto::ClientId& client) {
                    auto stream = make_stream(std::move(socket), client);
@@ -182,6 +181,8 @@ std::unique_ptr<SocketStream> NbdSocketServer::make_stream(FileDescriptor socket
                                                            const proto::ClientId& client) {
   auto stream = std::make_unique<SocketStream>(loop_, receive_buffer_);
   stream->keep_input_after_send_failure();
+  stream->set_receive_limit(
+      [this, &limited = *stream] { return server_.get_receive_limit(limited); });
   stream->adopt_socket(std::move(socket));
   if (client.process().pid() != 0) {
     stream->watch_senders([this, &watched = *stream] { server_.mark_passed_on(watched); });

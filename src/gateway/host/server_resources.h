@@ -19,9 +19,7 @@ struct ServerResources {
   /// See libvirt::GuestWatcher.
   bool watches_guests = true;
   ConnectionKeeper keeper{handoff.get_keeper_path()};
-  MemoryPool request_memory{768 * kMiB, 256 * kMiB};
-  /// Separate, because an idle connection may keep its share for good.
-  MemoryPool connection_memory{256 * kMiB};
+  MemoryPool request_memory{512 * kMiB};
 };
 
 }  // namespace kobalt

@@ -109,6 +109,10 @@ class Connection final : private StreamHandler, private RequestSource {
 
   [[nodiscard]] const Stream& get_stream() const { return *stream_; }
   [[nodiscard]] const proto::ClientId& get_client() const { return client_; }
+  /// The memory of the input that waits to be parsed.
+  [[nodiscard]] std::size_t get_backlog_bytes() const { return backlog_.capacity(); }
+  /// The rest of the header or the payload that is being received.
+  [[nodiscard]] std::size_t get_missing_bytes() const { return missing_bytes_.size(); }
   /// The size that the handshake has stated.
   [[nodiscard]] std::uint64_t get_size_bytes() const { return description_.size_bytes; }
   /// Whether it has carried a request, or was passed on by an earlier gateway.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace kobalt::nbd {
@@ -10,17 +11,19 @@ namespace {
 
 constexpr Duration kMinProcessCheckDelay = std::chrono::milliseconds(10);
 constexpr Duration kMaxProcessCheckDelay = std::chrono::seconds(5);
+/// Beyond this total, a connection receives only kMinReceiveBytes more than it can parse at once.
+constexpr std::size_t kMaxBacklogBytes = 8 * kReceiveBufferBytes;
+constexpr std::size_t kMinReceiveBytes = 4 * kKiB;
 
 }  // namespace
 
 Server::Server(EventLoop& loop, Volume& volume, ClientGate& gate, std::string volume_name,
-               MemoryPool& request_memory, MemoryPool& connection_memory)
+               MemoryPool& request_memory)
     : loop_(loop),
       volume_(volume),
       gate_(gate),
       volume_name_(std::move(volume_name)),
       executor_(loop, volume, request_memory),
-      connection_memory_(loop, connection_memory),
       process_check_timer_(loop),
       completion_timer_(loop) {}
 
@@ -52,6 +55,19 @@ void Server::mark_passed_on(const Stream& stream) {
       connection.mark_passed_on();
     }
   }
+}
+
+std::size_t Server::get_receive_limit(const Stream& stream) const {
+  std::size_t backlog_bytes = 0;
+  std::size_t missing_bytes = 0;
+  for (const Connection& connection : connections_) {
+    backlog_bytes += connection.get_backlog_bytes();
+    if (&connection.get_stream() == &stream) {
+      missing_bytes = connection.get_missing_bytes();
+    }
+  }
+  return backlog_bytes < kMaxBacklogBytes ? std::numeric_limits<std::size_t>::max()
+                                          : missing_bytes + kMinReceiveBytes;
 }
 
 void Server::close_connections() {
@@ -114,8 +130,7 @@ Connection* Server::add_connection(std::unique_ptr<Stream> stream, const proto::
     description.tcp_names = tcp_names_;
     limit_tcp_handshakes();
   }
-  if (connections_.size() >= kMaxConnectionCount ||
-      !connection_memory_.try_charge(kReceiveBufferBytes)) {
+  if (connections_.size() >= kMaxConnectionCount) {
     spdlog::warn("volume {}: refusing an NBD connection at connection_count={}", volume_name_,
                  connections_.size());
     return nullptr;
@@ -130,7 +145,6 @@ void Server::remove_connections_if(absl::FunctionRef<bool(const Connection&)> pr
     if (const auto connection = next++; predicate(*connection)) {
       report_end(*connection);
       connections_.erase(connection);
-      connection_memory_.release_bytes(kReceiveBufferBytes);
     }
   }
   schedule_completions();

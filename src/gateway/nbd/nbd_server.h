@@ -17,7 +17,7 @@ namespace kobalt::nbd {
 inline constexpr std::size_t kMaxConnectionCount = 256;
 /// Anybody can start a TCP handshake, so a further one replaces the oldest.
 inline constexpr std::ptrdiff_t kMaxTcpHandshakeCount = 16;
-/// A stream delivers at most this much at once, so it bounds what a connection holds unparsed.
+/// A stream delivers at most this much at once. See also Server::get_receive_limit.
 inline constexpr std::size_t kReceiveBufferBytes = 256U << 10;
 
 /// Exports one volume. No write from a connection that its client has closed takes effect after
@@ -30,7 +30,7 @@ class Server final : private ConnectionOwner {
  public:
   /// `volume` must run no callback after this object is destroyed. The references outlive it.
   Server(EventLoop& loop, Volume& volume, ClientGate& gate, std::string volume_name,
-         MemoryPool& request_memory, MemoryPool& connection_memory);
+         MemoryPool& request_memory);
 
   /// `query_output` is for a TCP connection. See LivenessProbe.
   void accept_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
@@ -40,6 +40,9 @@ class Server final : private ConnectionOwner {
                          OutputQuery query_output = {});
   /// Another process than the one that connected has sent bytes on `stream`.
   void mark_passed_on(const Stream& stream);
+  /// Returns how many bytes `stream` may deliver next. It bounds the input that the connections
+  /// hold unparsed to 4 MiB, however many of them are waiting.
+  [[nodiscard]] std::size_t get_receive_limit(const Stream& stream) const;
   /// Sets the export names of which a new TCP client must know one.
   void set_tcp_names(std::vector<std::string> names) { tcp_names_ = std::move(names); }
 
@@ -64,7 +67,7 @@ class Server final : private ConnectionOwner {
   [[nodiscard]] bool has_repeated_requests() const override;
   [[nodiscard]] bool has_draining_connection() const override;
   void remove_connection(const Connection& connection) override;
-  /// Returns null if a limit is reached.
+  /// Returns null at kMaxConnectionCount.
   Connection* add_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
                              OutputQuery query_output);
   void limit_tcp_handshakes();
@@ -81,7 +84,6 @@ class Server final : private ConnectionOwner {
   std::string volume_name_;
   std::vector<std::string> tcp_names_;
   Executor executor_;
-  MemoryAccount connection_memory_;
   /// The closed ones are in the order of their closes.
   std::list<Connection> connections_;
   Timer process_check_timer_;

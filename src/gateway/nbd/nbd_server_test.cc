@@ -171,7 +171,7 @@ class NbdServerTest : public ::testing::Test {
   proto::ClientId client_id = make_local_client();
   std::deque<TestClient> clients;
   MemoryPool memory{2 * MemoryAccount::kMaxBytes};
-  Server server{loop, volume, gate, "disk", memory, memory};
+  Server server{loop, volume, gate, "disk", memory};
 };
 
 TEST_F(NbdServerTest, RefusesInvalidOptionsAndContinuesTheHandshake) {
@@ -504,7 +504,7 @@ TEST_F(NbdServerTest, StopWaitsForFinalWritesOfClientThatReceivesNoReply) {
 }
 
 TEST_F(NbdServerTest, SavedSessionKeepsFinalWrites) {
-  Server stopping(loop, volume, gate, "disk", memory, memory);
+  Server stopping(loop, volume, gate, "disk", memory);
   proto::NbdSession session;
   session.set_size_bytes(kVolumeBytes);
   TestClient& before = clients.emplace_back();
@@ -644,6 +644,29 @@ TEST_F(NbdServerTest, StartsNoRequestWhileOrphansHoldTheVolumesMemory) {
   EXPECT_EQ(volume.pending_operations.size(), kOrphanCount);
 }
 
+TEST_F(NbdServerTest, LimitsTheUnparsedInputOfAllConnections) {
+  const auto get_newest_limit = [&] {
+    return std::min(server.get_receive_limit(server.get_connections().back().get_stream()),
+                    kReceiveBufferBytes);
+  };
+  TestClient& writer = open_session();
+  writer.send_request({.command = Command::kWrite, .size_bytes = kMaxIoBytes});
+  for (std::size_t index = 1; index < MemoryAccount::kMaxBytes / kMaxIoBytes; ++index) {
+    open_session().send_request({.size_bytes = kMaxIoBytes});
+  }
+  std::size_t unparsed_bytes = 0;
+  while (clients.size() < kMaxConnectionCount) {
+    TestClient& client = open_session();
+    client.send_request({.command = Command::kWrite, .size_bytes = kMaxIoBytes});
+    const std::vector<std::byte> input(get_newest_limit());
+    client.send_bytes(input);
+    ASSERT_TRUE(client.is_paused);
+    unparsed_bytes += input.size();
+  }
+  EXPECT_LE(unparsed_bytes, 4 * kMiB);
+  EXPECT_GE(server.get_receive_limit(server.get_connections().front().get_stream()), kMaxIoBytes);
+}
+
 TEST_F(NbdServerTest, ClosesStalledConnectionsOnlyWhileTheirMemoryIsNeeded) {
   TestClient& reader = open_session();
   reader.send_request({.size_bytes = kMaxIoBytes});
@@ -666,7 +689,7 @@ TEST_F(NbdServerTest, SavedSessionRepeatsUnansweredRequestsAndKeepsPartialInput)
                                         std::uint64_t{9}, std::uint64_t{4}, std::uint32_t{4}) +
                             "next";
   for (std::size_t split = 0; split <= write.size(); ++split) {
-    Server stopping(loop, volume, gate, "disk", memory, memory);
+    Server stopping(loop, volume, gate, "disk", memory);
     proto::NbdSession session;
     session.set_size_bytes(kVolumeBytes);
     TestClient& before = clients.emplace_back();
