@@ -75,6 +75,14 @@ void ChunkRouter::wait_for_replication(Task task) {
                    [task = std::move(task)](const Result<void>& /*result*/) mutable { task(); });
 }
 
+void ChunkRouter::cancel_reads(ReaderId reader_id) {
+  for (const auto& [member_index, batch] : batches_) {
+    queue_for_shard(member_index,
+                    {.kind = Kind::kCancelReads, .request = {.reader_id = reader_id}});
+  }
+  driver_.cancel_reads(reader_id);
+}
+
 void ChunkRouter::fail_operations() {
   destroy_shards();
   remote_chunks_.clear();

@@ -31,6 +31,7 @@ class ChunkRouter {
   void write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer&& data, WritePurpose purpose,
                     Callback<void>&& callback);
   void wait_for_replication(Task task);
+  void cancel_reads(ReaderId reader_id);
   /// Fails the operations of other threads, and ends the shards.
   void fail_operations();
   /// An empty batch tells its shard only the attachment's state.

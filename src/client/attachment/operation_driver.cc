@@ -105,6 +105,26 @@ void OperationDriver::fail_operations() {
   drain_.remove_all_writes();
 }
 
+void OperationDriver::cancel_reads(ReaderId reader_id) {
+  KOBALT_CHECK(reader_id != ReaderId::kNone);
+  pools_.get_pool<Read>().visit_objects([&](Read& read) {
+    const ChunkRead& request = read.machine.get_request();
+    if (&read.driver != this || request.reader_id != reader_id) {
+      return;
+    }
+    if (read.is_waiting) {
+      const auto waiters = waiting_reads_.find(request.chunk_index);
+      KOBALT_CHECK(waiters != waiting_reads_.end());
+      std::erase_if(waiters->second,
+                    [&](PoolHandle<Read> handle) { return handle.get_object() == &read; });
+      if (waiters->second.empty()) {
+        waiting_reads_.erase(waiters);
+      }
+    }
+    destroy_operation(read)(make_cancellation_error());
+  });
+}
+
 bool OperationDriver::is_chunk_idle(ChunkIndex chunk_index) const {
   return (chunks_.reconciled.is_reconciled(chunk_index) ||
           is_mutated("threads_move_unreconciled_chunk")) &&

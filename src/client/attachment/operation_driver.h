@@ -127,6 +127,8 @@ class OperationDriver {
   /// Returns true only if the chunk is reconciled, and has no read and no pending write.
   [[nodiscard]] bool is_chunk_idle(ChunkIndex chunk_index) const;
 
+  /// See Volume::cancel_reads. Must not be called from an operation's callback.
+  void cancel_reads(ReaderId reader_id);
   /// Fails every operation with kFenced.
   void fail_operations();
 

@@ -46,6 +46,9 @@ void Shard::start_operation(ShardOperation& operation) {
                              add_result(operation_id, result.map([] { return ChunkFragment(); }));
                            });
       break;
+    case ShardOperation::Kind::kCancelReads:
+      driver_.cancel_reads(operation.request.reader_id);
+      break;
     case ShardOperation::Kind::kDrain:
       driver_.wait_for_replication(
           lifetime_.guard([this, operation_id] { add_result(operation_id, {}); }));

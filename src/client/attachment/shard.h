@@ -11,13 +11,13 @@ namespace kobalt {
 // The messages between a ChunkRouter and its shards.
 
 struct ShardOperation {
-  enum class Kind : std::uint8_t { kRead, kWrite, kDrain };
+  enum class Kind : std::uint8_t { kRead, kWrite, kDrain, kCancelReads };
 
   std::size_t operation_id = 0;
   Kind kind = Kind::kRead;
   /// The chunk is reconciled, and another thread has owned it since this shard last did.
   bool has_moved = false;
-  /// A write uses its chunk and its range.
+  /// A write uses its chunk and its range. kCancelReads uses its reader, and has no result.
   ChunkRead request;
   Buffer data;
   WritePurpose purpose = WritePurpose::kWrite;

@@ -59,6 +59,13 @@ void CloneOverlay::write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer
                                         std::move(callback));
 }
 
+void CloneOverlay::cancel_reads(ReaderId reader_id) {
+  attachment_.get_router().cancel_reads(reader_id);
+  if (origin_) {
+    origin_->cancel_reads(reader_id);
+  }
+}
+
 void CloneOverlay::list_chunks(ChunkRange range, Callback<std::vector<ChunkIndex>> callback) {
   if (!uses_origin_ || is_mutated("r12_ignore_origin")) {
     attachment_.get_driver().list_chunks(range, std::move(callback));

@@ -28,6 +28,7 @@ class CloneOverlay {
   }
   void write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer&& data,
                     Callback<void>&& callback, WritePurpose purpose = WritePurpose::kWrite);
+  void cancel_reads(ReaderId reader_id);
   void list_chunks(ChunkRange range, Callback<std::vector<ChunkIndex>> callback);
 
  private:

@@ -79,7 +79,7 @@ void Origin::fill_absent_blocks(const ChunkRead& request, ChunkFragment own_bloc
   }
   continue_read(
       std::make_unique<CachedRead>(cache_, key_, request.chunk_index, request.range, own_blocks),
-      snapshot_.get_loop().get_time(), std::move(callback));
+      request.reader_id, snapshot_.get_loop().get_time(), std::move(callback));
 }
 
 void Origin::read_beneath(const ChunkRead& request, ChunkFragment upper,
@@ -103,23 +103,25 @@ void Origin::read_beneath(const ChunkRead& request, ChunkFragment upper,
       });
 }
 
-void Origin::continue_read(std::unique_ptr<CachedRead> read, TimePoint start_time,
-                           Callback<ChunkFragment> callback) {
-  const ChunkRead fetch{read->get_chunk_index(), read->claim_missing_blocks()};
+void Origin::continue_read(std::unique_ptr<CachedRead> read, ReaderId reader_id,
+                           TimePoint start_time, Callback<ChunkFragment> callback) {
+  const ChunkRead fetch{.chunk_index = read->get_chunk_index(),
+                        .range = read->claim_missing_blocks(),
+                        .reader_id = reader_id};
   if (read->is_complete()) {
     callback(read->take_result());
     return;
   }
-  auto handle_blocks =
-      lifetime_.guard([this, start_time, read = std::move(read), callback = std::move(callback)](
-                          const Result<ChunkFragment>& blocks) mutable {
+  auto handle_blocks = lifetime_.guard(
+      [this, reader_id, start_time, read = std::move(read),
+       callback = std::move(callback)](const Result<ChunkFragment>& blocks) mutable {
         if (blocks) {
           read->add_fetched_blocks(*blocks);
         } else if (!read->narrow_claims()) {
           callback(forward_error(blocks));
           return;
         }
-        continue_read(std::move(read), start_time, std::move(callback));
+        continue_read(std::move(read), reader_id, start_time, std::move(callback));
       });
   if (fetch.range.block_count > 0) {
     read_blocks(fetch, std::move(handle_blocks));
@@ -127,8 +129,24 @@ void Origin::continue_read(std::unique_ptr<CachedRead> read, TimePoint start_tim
   }
   // The claims may be another thread's, so the read polls for their blocks.
   EventLoop& loop = snapshot_.get_loop();
-  loop.start_timer(get_retry_delay(loop.get_time() - start_time),
-                   std::bind_front(std::move(handle_blocks), ChunkFragment()));
+  loop.start_timer(
+      get_retry_delay(loop.get_time() - start_time),
+      lifetime_.guard([this, poll = polling_reads_.insert(polling_reads_.end(), {reader_id}),
+                       handle_blocks = std::move(handle_blocks)]() mutable {
+        const bool is_cancelled = poll->is_cancelled;
+        polling_reads_.erase(poll);
+        handle_blocks(is_cancelled ? make_cancellation_error() : Result<ChunkFragment>());
+      }));
+}
+
+void Origin::cancel_reads(ReaderId reader_id) {
+  for (PollingRead& read : polling_reads_) {
+    read.is_cancelled |= read.reader_id == reader_id;
+  }
+  snapshot_.get_driver().cancel_reads(reader_id);
+  if (parent_) {
+    parent_->cancel_reads(reader_id);
+  }
 }
 
 void Origin::list_chunks(ChunkRange range, std::vector<ChunkIndex> listed,

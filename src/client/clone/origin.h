@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -31,15 +32,22 @@ class Origin {
   void read_blocks(const ChunkRead& request, Callback<ChunkFragment> callback) {
     read_beneath(request, {}, std::move(callback));
   }
+  void cancel_reads(ReaderId reader_id);
   /// Adds the chunks of `range` in which the origin may have blocks to the ascending `listed`.
   void list_chunks(ChunkRange range, std::vector<ChunkIndex> listed,
                    Callback<std::vector<ChunkIndex>> callback);
 
  private:
+  /// A read that waits for the blocks that another read is fetching.
+  struct PollingRead {
+    ReaderId reader_id = ReaderId::kNone;
+    bool is_cancelled = false;
+  };
+
   void remove_reader();
   void read_beneath(const ChunkRead& request, ChunkFragment upper,
                     Callback<ChunkFragment> callback);
-  void continue_read(std::unique_ptr<CachedRead> read, TimePoint start_time,
+  void continue_read(std::unique_ptr<CachedRead> read, ReaderId reader_id, TimePoint start_time,
                      Callback<ChunkFragment> callback);
 
   OriginCache& cache_;
@@ -48,6 +56,7 @@ class Origin {
   std::shared_ptr<void> parent_reader_;
   std::size_t reader_count_ = 0;
   Attachment snapshot_;
+  std::list<PollingRead> polling_reads_;
   Timer fence_timer_;
   Lifetime lifetime_;
 };

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/common/reader_id.h"
 #include "client/machines/actions.h"
 #include "client/quorum/read_quorum.h"
 #include "client/state/chunk_states.h"
@@ -16,6 +17,7 @@ struct ChunkRead {
   ReadContent content = ReadContent::kData;
   /// Orders the read after the pending writes to `range`. New ones delay it further.
   bool is_after_pending_writes = false;
+  ReaderId reader_id = ReaderId::kNone;
 };
 
 struct BlockRewrite {

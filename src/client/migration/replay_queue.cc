@@ -211,8 +211,8 @@ void ReplayQueue::run_operation(Volume& volume, OperationList& source,
   running_.splice(running_.end(), source, operation);
   switch (operation->kind) {
     case Kind::kRead:
-      volume.read_data(operation->offset_bytes, static_cast<std::uint32_t>(operation->size_bytes),
-                       make_completion<Buffer>(operation));
+      volume.read_cancellable(operation->get_range(), operation->reader_id,
+                              make_completion<Buffer>(operation));
       break;
     case Kind::kWrite:
       volume.write_data(operation->offset_bytes, operation->data, make_completion<void>(operation));

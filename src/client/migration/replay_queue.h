@@ -33,6 +33,7 @@ class ReplayQueue {
     std::variant<Callback<void>, Callback<Buffer>, Callback<std::vector<AllocationExtent>>>
         callback;
     DiscardObserver discard_observer;
+    ReaderId reader_id = ReaderId::kNone;
     /// Both may be empty.
     CancellationCheck cancellation_check;
     LivenessCheck liveness_check;

@@ -64,9 +64,18 @@ bool SharedVolume::is_fenced() const {
   return attachment_ && attachment_->is_fenced() && !is_shared() && !is_fence_unresolved();
 }
 
-void SharedVolume::read_data(std::uint64_t offset_bytes, std::uint32_t size_bytes,
-                             Callback<Buffer> callback) {
-  submit_operation({Kind::kRead, offset_bytes, size_bytes, {}, std::move(callback)});
+void SharedVolume::read_cancellable(ByteRange range, ReaderId reader_id,
+                                    Callback<Buffer> callback) {
+  submit_operation({.offset_bytes = range.offset_bytes,
+                    .size_bytes = range.size_bytes,
+                    .callback = std::move(callback),
+                    .reader_id = reader_id});
+}
+
+void SharedVolume::cancel_reads(ReaderId reader_id) {
+  if (attachment_) {
+    attachment_->cancel_reads(reader_id);
+  }
 }
 
 void SharedVolume::write_data(std::uint64_t offset_bytes, Buffer data, Callback<void> callback) {

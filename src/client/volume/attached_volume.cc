@@ -140,22 +140,28 @@ auto AttachedVolume::make_transfer_completion(Direction direction, AdmissionQueu
   return [this, direction, interval_index = meter_.begin_request(), ticket,
           callback = std::move(callback)](Result<T> result) mutable {
     meter_.end_request(interval_index);
-    meter_.record_operation(direction, ticket.work.size_bytes, ticket.submit_time,
-                            ticket.start_time, result.has_value());
+    // A cancelled read has not failed for any guest.
+    if (direction == Direction::kWrite ||
+        get_error_code(result) != ErrorCode::kFailedPrecondition) {
+      meter_.record_operation(direction, ticket.work.size_bytes, ticket.submit_time,
+                              ticket.start_time, result.has_value());
+    }
     admission_.finish_work(ticket);
     complete_operation(direction == Direction::kWrite ? Access::kWrite : Access::kRead, callback,
                        std::move(result));
   };
 }
 
-void AttachedVolume::read_data(std::uint64_t offset_bytes, std::uint32_t size_bytes,
-                               Callback<Buffer> callback) {
-  const ByteRange range{offset_bytes, size_bytes};
+void AttachedVolume::read_cancellable(ByteRange range, ReaderId reader_id,
+                                      Callback<Buffer> callback) {
   if (accept_operation(Access::kRead, range, kMaxIoBytes, callback)) {
-    admission_.submit_work({size_bytes}, [this, range, callback = std::move(callback)](
-                                             AdmissionQueue::Ticket ticket) mutable {
-      transfer_.read_range(range, make_transfer_completion(Direction::kRead, ticket, callback));
-    });
+    admission_.submit_work({static_cast<std::uint32_t>(range.size_bytes)},
+                           [this, range, reader_id,
+                            callback = std::move(callback)](AdmissionQueue::Ticket ticket) mutable {
+                             transfer_.read_range(
+                                 range, reader_id,
+                                 make_transfer_completion(Direction::kRead, ticket, callback));
+                           });
   }
 }
 

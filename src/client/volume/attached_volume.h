@@ -38,7 +38,11 @@ class AttachedVolume final : public Volume {
   }
 
   void read_data(std::uint64_t offset_bytes, std::uint32_t size_bytes,
-                 Callback<Buffer> callback) override;
+                 Callback<Buffer> callback) override {
+    read_cancellable({offset_bytes, size_bytes}, ReaderId::kNone, std::move(callback));
+  }
+  void read_cancellable(ByteRange range, ReaderId reader_id, Callback<Buffer> callback) override;
+  void cancel_reads(ReaderId reader_id) override { blocks_.cancel_reads(reader_id); }
   void write_data(std::uint64_t offset_bytes, Buffer data, Callback<void> callback) override;
   void discard_range(std::uint64_t offset_bytes, std::uint64_t size_bytes,
                      Callback<void> callback) override {

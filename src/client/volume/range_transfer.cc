@@ -65,20 +65,21 @@ ByteRange RangeTransfer::limit_piece(ByteRange piece, Direction direction) const
   return {piece.offset_bytes, std::min<std::uint64_t>(piece.size_bytes, max_bytes)};
 }
 
-void RangeTransfer::read_pieces(ByteRange range, Callback<Buffer> callback) {
+void RangeTransfer::read_pieces(ByteRange range, ReaderId reader_id, Callback<Buffer> callback) {
   const ByteRange blocks = range.align_to_blocks();
   const Buffer output = Buffer::allocate(blocks.size_bytes);
   process_pieces(
       blocks, std::bind_front(&RangeTransfer::select_read_piece, this), kMaxConcurrentPieceCount,
-      [this, blocks, output](ByteRange piece, Callback<void> piece_callback) {
-        read_piece(piece, [piece, piece_callback = std::move(piece_callback),
-                           target = output.slice(piece.offset_bytes - blocks.offset_bytes,
-                                                 piece.size_bytes)](
-                              const Result<ChunkFragment>& fragment) mutable {
-          piece_callback(fragment.map([&](const ChunkFragment& content) {
-            copy_fragment(content, piece.get_blocks(), target.get_span());
-          }));
-        });
+      [this, blocks, output, reader_id](ByteRange piece, Callback<void> piece_callback) {
+        read_piece(
+            piece, reader_id,
+            [piece, piece_callback = std::move(piece_callback),
+             target = output.slice(piece.offset_bytes - blocks.offset_bytes, piece.size_bytes)](
+                const Result<ChunkFragment>& fragment) mutable {
+              piece_callback(fragment.map([&](const ChunkFragment& content) {
+                copy_fragment(content, piece.get_blocks(), target.get_span());
+              }));
+            });
       },
       [data = output.slice(range.offset_bytes % kBlockBytes, range.size_bytes),
        callback = std::move(callback)](const Result<void>& result) mutable {
@@ -86,15 +87,19 @@ void RangeTransfer::read_pieces(ByteRange range, Callback<Buffer> callback) {
       });
 }
 
-void RangeTransfer::read_piece(ByteRange piece, Callback<ChunkFragment> callback) {
+void RangeTransfer::read_piece(ByteRange piece, ReaderId reader_id,
+                               Callback<ChunkFragment> callback) {
   schedule_piece(
       piece, Direction::kRead,
-      [this, piece](Callback<ChunkFragment>&& finish, bool should_split) {
+      [this, piece, reader_id](Callback<ChunkFragment>&& finish, bool should_split) {
         if (!should_split) {
-          blocks_.read_blocks({piece.get_chunk_index(), piece.get_blocks()}, std::move(finish));
+          blocks_.read_blocks({.chunk_index = piece.get_chunk_index(),
+                               .range = piece.get_blocks(),
+                               .reader_id = reader_id},
+                              std::move(finish));
           return;
         }
-        read_pieces(piece.align_to_blocks(),
+        read_pieces(piece.align_to_blocks(), reader_id,
                     [piece, finish = std::move(finish)](const Result<Buffer>& result) mutable {
                       finish(result.map([piece](const Buffer& data) {
                         return ChunkFragment{.extents = {{piece.get_blocks(), BlockContent::kData}},

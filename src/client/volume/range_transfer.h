@@ -19,12 +19,12 @@ class RangeTransfer {
 
   /// `callback` takes a Result<Buffer>. Its type is kept, so that a small read allocates once.
   template <typename Function>
-  void read_range(ByteRange range, Function callback) {
+  void read_range(ByteRange range, ReaderId reader_id, Function callback) {
     if (select_read_piece(range) != range) {
-      read_pieces(range, std::move(callback));
+      read_pieces(range, reader_id, std::move(callback));
       return;
     }
-    read_piece(range,
+    read_piece(range, reader_id,
                [range, callback = std::move(callback)](Result<ChunkFragment>&& fragment) mutable {
                  callback(fragment.map([range](ChunkFragment& blocks) {
                    return expand_fragment(std::move(blocks), range.get_blocks())
@@ -46,8 +46,8 @@ class RangeTransfer {
     return limit_piece(range.get_chunk_prefix(), Direction::kRead);
   }
   [[nodiscard]] ByteRange limit_piece(ByteRange piece, Direction direction) const;
-  void read_pieces(ByteRange range, Callback<Buffer> callback);
-  void read_piece(ByteRange piece, Callback<ChunkFragment> callback);
+  void read_pieces(ByteRange range, ReaderId reader_id, Callback<Buffer> callback);
+  void read_piece(ByteRange piece, ReaderId reader_id, Callback<ChunkFragment> callback);
   void write_piece(ByteRange piece, Buffer data, Callback<void> callback);
   /// Calls `start(callback, false)` when the link has room for the piece. If the piece has become
   /// far too large by then, or its cost has changed, calls `start(callback, true)`, which must

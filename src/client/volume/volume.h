@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "base/types.h"
 #include "client/attachment/checkpoint.h"
+#include "client/common/reader_id.h"
 
 namespace kobalt {
 
@@ -75,6 +76,16 @@ class Volume {
   /// Reads at most kMaxIoBytes. The caller must not modify the returned buffer.
   virtual void read_data(std::uint64_t offset_bytes, std::uint32_t size_bytes,
                          Callback<Buffer> callback) = 0;
+
+  /// Like read_data. See cancel_reads.
+  virtual void read_cancellable(ByteRange range, ReaderId /*reader_id*/,
+                                Callback<Buffer> callback) {
+    read_data(range.offset_bytes, static_cast<std::uint32_t>(range.size_bytes),
+              std::move(callback));
+  }
+  /// Fails the reader's reads that wait for servers with kFailedPrecondition, possibly inside this
+  /// call. A read that has not reached that point continues, so the caller repeats the call.
+  virtual void cancel_reads(ReaderId /*reader_id*/) {}
 
   /// Writes at most kMaxIoBytes. `data` must never be modified afterwards.
   virtual void write_data(std::uint64_t offset_bytes, Buffer data, Callback<void> callback) = 0;

@@ -1,6 +1,7 @@
 #include "gateway/block/executor.h"
 
 #include <algorithm>
+#include <set>
 #include <type_traits>
 #include <utility>
 #include <vector>
@@ -14,6 +15,7 @@ namespace {
 /// Makes a bound on memory also a bound on the number of small requests.
 constexpr std::size_t kMinCostBytes = 64U << 10;
 constexpr std::uint32_t kZeroPieceBytes = kMiB;
+constexpr Duration kCancellationInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -32,7 +34,10 @@ void Executor::submit_request(RequestSource& source, const GuestRequest& request
     free_operations_.emplace_back();
   }
   const auto operation = free_operations_.begin();
-  *operation = {.source = &source, .request = request, .payload = std::move(payload)};
+  *operation = {.source = &source,
+                .request = request,
+                .payload = std::move(payload),
+                .reader_id = source.get_reader_id()};
   for (Operation& orphan : orphans_) {
     orphan.is_superseded |=
         has_overlap(ByteRange{orphan.request.offset_bytes, orphan.request.size_bytes},
@@ -56,7 +61,28 @@ void Executor::remove_source(const RequestSource& source) {
     if (operation->source == &source) {
       operation->source = nullptr;
       orphans_.splice(orphans_.end(), running_operations_, operation);
+      schedule_cancellation();
     }
+  }
+}
+
+void Executor::schedule_cancellation() {
+  if (!cancellation_timer_.is_pending()) {
+    cancellation_timer_.start(kCancellationInterval, [this] { cancel_orphaned_reads(); });
+  }
+}
+
+void Executor::cancel_orphaned_reads() {
+  std::set<ReaderId> reader_ids;
+  for (const Operation& orphan : orphans_) {
+    if (orphan.request.action == BlockAction::kRead ||
+        orphan.request.action == BlockAction::kCheckFence) {
+      reader_ids.insert(orphan.reader_id);
+    }
+  }
+  for (const ReaderId reader_id : reader_ids) {
+    volume_.cancel_reads(reader_id);
+    schedule_cancellation();
   }
 }
 
@@ -131,17 +157,18 @@ void Executor::start_operation(OperationIterator operation) {
   }
   submit_cancellable(operation, [&] {
     if (request.action == BlockAction::kRead) {
-      volume_.read_data(request.offset_bytes, request.size_bytes,
-                        make_completion<Buffer>(operation));
+      volume_.read_cancellable({request.offset_bytes, request.size_bytes}, operation->reader_id,
+                               make_completion<Buffer>(operation));
     } else if (request.action == BlockAction::kCheckFence) {
-      volume_.read_data(last_offset_bytes_ - last_offset_bytes_ % kBlockBytes, kSectorBytes,
-                        [this, operation](const Result<Buffer>& data) {
-                          if (data || data.error().code == ErrorCode::kCorrupted) {
-                            finish_operation(operation, {});
-                          } else {
-                            finish_operation(operation, forward_error(data));
-                          }
-                        });
+      volume_.read_cancellable(
+          {last_offset_bytes_ - last_offset_bytes_ % kBlockBytes, kSectorBytes},
+          operation->reader_id, [this, operation](const Result<Buffer>& data) {
+            if (data || data.error().code == ErrorCode::kCorrupted) {
+              finish_operation(operation, {});
+            } else {
+              finish_operation(operation, forward_error(data));
+            }
+          });
     } else if (request.action == BlockAction::kGetAllocation) {
       volume_.get_allocation(request.offset_bytes, request.size_bytes,
                              make_completion<std::vector<AllocationExtent>>(operation));

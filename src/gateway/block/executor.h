@@ -61,6 +61,11 @@ class RequestSource {
   [[nodiscard]] virtual bool is_closed() const { return false; }
   /// See LivenessCheck. Must not remove the source.
   virtual bool confirm_liveness() { return true; }
+
+  [[nodiscard]] ReaderId get_reader_id() const { return reader_id_; }
+
+ private:
+  ReaderId reader_id_ = generate_reader_id();
 };
 
 /// Runs the requests of all connections to one volume.
@@ -68,12 +73,13 @@ class RequestSource {
 /// A write cannot be cancelled, so it may outlive its connection as an *orphan*. A client that
 /// reconnects cannot know when an orphan ends. Therefore a request that overlaps an orphaned write
 /// is held until that write has completed in the overlapped chunks, and other requests proceed.
-/// An orphaned discard that such a request overlaps starts no further piece.
+/// An orphaned discard that such a request overlaps starts no further piece. An orphaned read is
+/// cancelled, because it would keep its memory for as long as its chunk has no quorum.
 class Executor {
  public:
   /// `volume` must run no callback after this object is destroyed. `memory_pool` outlives it.
   Executor(EventLoop& loop, Volume& volume, MemoryPool& memory_pool)
-      : volume_(volume), memory_(loop, memory_pool) {}
+      : volume_(volume), memory_(loop, memory_pool), cancellation_timer_(loop) {}
 
   [[nodiscard]] const Volume& get_volume() const { return volume_; }
   [[nodiscard]] MemoryAccount& get_memory() { return memory_; }
@@ -98,6 +104,7 @@ class Executor {
     RequestSource* source = nullptr;
     GuestRequest request;
     Buffer payload;
+    ReaderId reader_id = ReaderId::kNone;
     /// The progress of kWriteZeros.
     std::uint32_t zeroed_bytes = 0;
     /// The parts of a mutation that the volume is still writing, each within one chunk.
@@ -119,6 +126,8 @@ class Executor {
   void write_parts(OperationIterator operation, std::uint64_t offset_bytes, const Buffer& data);
   void finish_part(OperationIterator operation, ByteRange part, Result<void> result);
   void start_held_operations();
+  void schedule_cancellation();
+  void cancel_orphaned_reads();
 
   /// Returns the Volume callback that finishes `operation`.
   template <typename T>
@@ -136,6 +145,7 @@ class Executor {
   /// Of the last successful request. Its partition is the likeliest to have a quorum.
   std::uint64_t last_offset_bytes_ = 0;
   bool retains_failures_ = false;
+  Timer cancellation_timer_;
 };
 
 }  // namespace kobalt
