@@ -230,6 +230,33 @@ def test_paused_vhost_user_guest_continues_after_a_gateway_restart(hosts):
     qemu.console.wait_for_rounds()
 
 
+def test_pause_of_a_vhost_user_guest_does_not_wait_for_its_rate_limit(hosts):
+    qemu = hosts.start_example("gateway-1", get_vhost_user_example())
+    qemu.console.wait_for_rounds(1)
+    hosts.cluster.run_kobalt("volume", "limit", "vm-1", "--bandwidth", "64K")
+    # At that limit, the read of 1 MiB in each round delays the next request by this much.
+    delay_seconds = 16
+
+    def is_guest_blocked():
+        round_count = len(qemu.console.list_rounds())
+        time.sleep(STALL_SECONDS)
+        return len(qemu.console.list_rounds()) == round_count
+
+    wait_until(is_guest_blocked, "the limit delays the guest")
+    round_count = len(qemu.console.list_rounds())
+    start_time = time.monotonic()
+    for _ in range(20):
+        stop_time = time.monotonic()
+        qemu.run_command("stop")
+        assert time.monotonic() - stop_time < delay_seconds / 2
+        qemu.run_command("cont")
+        time.sleep(0.1)
+    added_count = len(qemu.console.list_rounds()) - round_count
+    assert added_count <= 2 + (time.monotonic() - start_time) / delay_seconds, "it evades the limit"
+    hosts.cluster.run_kobalt("volume", "limit", "vm-1", "--bandwidth", 0)
+    qemu.console.wait_for_rounds()
+
+
 def test_vhost_user_guest_sees_a_resize_during_its_pause(hosts):
     qemu = hosts.start_example("gateway-1", get_vhost_user_example())
     qemu.console.wait_for_rounds(1)

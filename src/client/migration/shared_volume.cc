@@ -101,6 +101,12 @@ void SharedVolume::submit_cancellable(CancellationCheck&& is_cancelled, Liveness
   submit();
 }
 
+void SharedVolume::admit_waiting_operations() {
+  if (attachment_) {
+    attachment_->admit_waiting_operations();
+  }
+}
+
 void SharedVolume::set_attach_paused(bool is_paused) {
   is_attach_paused_ = is_paused;
   schedule_step();

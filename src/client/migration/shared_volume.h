@@ -56,6 +56,10 @@ class SharedVolume final : public Volume {
                       Callback<std::vector<AllocationExtent>> callback) override;
   void submit_cancellable(CancellationCheck&& is_cancelled, LivenessCheck&& is_alive,
                           absl::FunctionRef<void()> submit) override;
+  void admit_waiting_operations() override;
+  [[nodiscard]] bool has_limit_debt() const override {
+    return attachment_ && attachment_->has_limit_debt();
+  }
   void set_attach_paused(bool is_paused) override;
   void set_checkpoint_handler(const CheckpointHandler& handler) override;
   void continue_attachment(const proto::AttachmentCheckpoint& checkpoint) override;

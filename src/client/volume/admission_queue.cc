@@ -17,6 +17,13 @@ void AdmissionQueue::finish_work(const Ticket& ticket) {
   }
 }
 
+void AdmissionQueue::exempt_waiting_work() {
+  if (rate_limit_.get_admission_time() > loop_.get_time()) {
+    exempt_count_ = waiting_.size();
+    schedule_admission();
+  }
+}
+
 void AdmissionQueue::schedule_admission() {
   if (waiting_.empty()) {
     return;
@@ -32,7 +39,12 @@ void AdmissionQueue::admit_waiting_work() {
   while (!waiting_.empty() && get_admission_time(now) <= now) {
     WaitingWork waiting = std::move(waiting_.front());
     waiting_.pop_front();
-    waiting.start(admit_work(waiting.work, waiting.submit_time, now));
+    const Ticket ticket = admit_work(waiting.work, waiting.submit_time, now);
+    if (exempt_count_ > 0) {
+      --exempt_count_;
+      debt_end_time_ = rate_limit_.get_admission_time();
+    }
+    waiting.start(ticket);
   }
   schedule_admission();
 }

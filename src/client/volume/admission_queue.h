@@ -64,6 +64,14 @@ class AdmissionQueue {
     });
   }
 
+  /// Lets the work that is waiting now pass the rate limit, which is charged all the same.
+  void exempt_waiting_work();
+  /// Returns whether the rate limit has yet to make up for exempt work.
+  [[nodiscard]] bool has_debt() const {
+    return exempt_count_ > 0 ||
+           loop_.get_time() < std::min(debt_end_time_, rate_limit_.get_admission_time());
+  }
+
   /// Returns whether admitted work was running at an earlier call, and none has finished since.
   [[nodiscard]] bool detect_stall() {
     return running_count_ > 0 && std::exchange(is_stall_suspected_, true);
@@ -82,7 +90,8 @@ class AdmissionQueue {
   };
 
   [[nodiscard]] TimePoint get_admission_time(TimePoint now) {
-    return std::max(rate_limit_.get_admission_time(), depth_limit_.get_admission_time(now));
+    return std::max(exempt_count_ > 0 ? now : rate_limit_.get_admission_time(),
+                    depth_limit_.get_admission_time(now));
   }
   Ticket admit_work(Work work, TimePoint submit_time, TimePoint now) {
     ++running_count_;
@@ -99,6 +108,9 @@ class AdmissionQueue {
   TimePoint limit_delay_end_time_ = TimePoint::min();
   /// A list allocates nothing for the many volumes that never wait.
   std::list<WaitingWork> waiting_;
+  /// Of the first entries of `waiting_`.
+  std::size_t exempt_count_ = 0;
+  TimePoint debt_end_time_ = TimePoint::min();
   std::uint64_t running_count_ = 0;
   bool is_stall_suspected_ = false;
   Timer timer_;

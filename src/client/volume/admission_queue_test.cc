@@ -46,6 +46,31 @@ class AdmissionQueueFixture : public testing::Test {
 using DepthLimitTest = AdmissionQueueFixture<2>;
 using RateLimitTest = AdmissionQueueFixture<UINT32_MAX>;
 
+TEST_F(RateLimitTest, ExemptWorkStartsAtOnceAndDelaysLaterWork) {
+  set_limits(10, 0);
+  submit_operations(52);
+  EXPECT_FALSE(queue.has_debt());
+  queue.exempt_waiting_work();
+  submit_operations(1);
+  scheduler.run_for(1ms);
+  EXPECT_EQ(started_ids.size(), 52);
+  scheduler.run_for(4900ms);
+  EXPECT_TRUE(queue.has_debt());
+  EXPECT_EQ(started_ids.size(), 52);
+  scheduler.run_for(101ms);
+  EXPECT_FALSE(queue.has_debt());
+  EXPECT_EQ(started_ids.size(), 53);
+}
+
+TEST_F(RateLimitTest, NewLimitEndsTheDebt) {
+  set_limits(10, 0);
+  submit_operations(50);
+  queue.exempt_waiting_work();
+  scheduler.run_for(1ms);
+  set_limits(20, 0);
+  EXPECT_FALSE(queue.has_debt());
+}
+
 TEST_F(DepthLimitTest, GivesEachFreedSlotToTheOldestWaitingOperation) {
   submit_operations(3);
   EXPECT_THAT(started_ids, ElementsAre(0, 1));

@@ -52,6 +52,8 @@ class AttachedVolume final : public Volume {
                               Callback<void> callback) override;
   void get_allocation(std::uint64_t offset_bytes, std::uint64_t size_bytes,
                       Callback<std::vector<AllocationExtent>> callback) override;
+  void admit_waiting_operations() override { admission_.exempt_waiting_work(); }
+  [[nodiscard]] bool has_limit_debt() const override { return admission_.has_debt(); }
   void set_checkpoint_handler(const CheckpointHandler& handler) override {
     attachment_.set_checkpoint_handler(handler);
   }

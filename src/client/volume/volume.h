@@ -115,6 +115,13 @@ class Volume {
     submit();
   }
 
+  /// Starts the operations that are waiting for the rate limit. They are charged to it all the
+  /// same.
+  virtual void admit_waiting_operations() {}
+  /// Whether the rate limit has yet to make up for such operations. A caller that does not submit
+  /// new ones meanwhile keeps the limit on average.
+  [[nodiscard]] virtual bool has_limit_debt() const { return false; }
+
   /// While paused, a volume without an attachment requests none, and its operations wait.
   virtual void set_attach_paused(bool /*is_paused*/) {}
 

@@ -81,7 +81,7 @@ class Executor {
   Executor(EventLoop& loop, Volume& volume, MemoryPool& memory_pool)
       : volume_(volume), memory_(loop, memory_pool), cancellation_timer_(loop) {}
 
-  [[nodiscard]] const Volume& get_volume() const { return volume_; }
+  [[nodiscard]] Volume& get_volume() const { return volume_; }
   [[nodiscard]] MemoryAccount& get_memory() { return memory_; }
 
   /// `request` lies within the volume, and its cost has been charged to get_memory().

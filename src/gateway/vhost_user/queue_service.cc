@@ -9,6 +9,7 @@ namespace kobalt::vhost_user {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);
+constexpr Duration kLimitPollInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -70,8 +71,15 @@ void QueueService::serve_queue() {
   is_service_scheduled_ = false;
   check_invariants();
   if (queue_) {
-    const bool is_taking = is_enabled_ && (!stop_completion_ || queue_->has_repeated_requests());
+    // The front end is blocked during a stop, so the requests then pass the rate limit. New ones
+    // stay in the ring until the limit has made up for that, or a guest could evade it by resets.
+    Volume& volume = context_.executor.get_volume();
+    const bool is_suspended = stop_completion_ || volume.has_limit_debt();
+    const bool is_taking = is_enabled_ && (!is_suspended || queue_->has_repeated_requests());
     const Result<bool> has_more = runner_->start_requests(is_taking && !is_broken_);
+    if (stop_completion_ && !runner_->is_idle()) {
+      volume.admit_waiting_operations();
+    }
     if (queue_->publish_completions()) {
       interrupt_guest();
     }
@@ -88,6 +96,8 @@ void QueueService::serve_queue() {
       return;
     } else if (is_taking && !is_broken_ && (!kick_ || queue_->needs_polling())) {
       poll_timer_.start(kPollInterval, [this] { schedule_service(); });
+    } else if (is_suspended) {
+      poll_timer_.start(kLimitPollInterval, [this] { schedule_service(); });
     }
   }
   if (context_.memory.has_faulted()) {
