@@ -79,5 +79,8 @@ Nothing was wrong after: a flatten followed by discards and a rollback; a reused
 a running or paused job, which fails; a wiped etcd during a restore; a snapshot, export or import of an incomplete restore, which are
 refused; HTTPS. No secret was in the cluster's directory, with its logs and etcd, or in the output of `status`, `target list` and `log`.
 
-HANG-125 is open. A bucket that refuses every PUT takes no tombstone, so a pending backup cannot be aborted, and it stops its family's collection.
-Deleting `.begin` without the tombstone could lose a backup whose writer has just reported a success.
+HANG-125: a bucket that refuses every PUT takes no tombstone, so a pending backup could not be aborted, and it stopped its family's collection.
+Deleting `.begin` without the tombstone could lose a backup whose writer has just reported a success. The announcement is now a deletion: the writer
+puts `.permit` before `.begin`, and needs it after its manifest. Put after `.begin`, it could appear after a paused abort had deleted it. A collection
+may delete the permit of a backup that has no `.begin` yet, which costs that job one attempt. The tests are
+`test_deletion_frees_a_full_bucket_with_a_pending_backup` and `BackupLifecycleTest.AbortOnAFullTargetKeepsAConfirmedBackup`.

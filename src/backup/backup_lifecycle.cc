@@ -53,8 +53,14 @@ Result<void> begin_backup(const Repository& repository, const StoredBackup& back
                           const StoredBackup* base) {
   ObjectStore& store = repository.get_store();
   const std::string& template_id = backup.manifest.template_id();
+  // The permit is first, so that no abort can delete it before it exists.
   Result<void> result =
-      store.put_object(get_record_key(backup.id, Kind::kBegin), to_byte_span(template_id));
+      store.put_object(get_record_key(backup.id, Kind::kPermit), {}).and_then([&] {
+        return store.put_object(get_record_key(backup.id, Kind::kBegin), to_byte_span(template_id));
+      });
+  // A collection deletes a permit without a begin record. This spares the upload in that case.
+  result =
+      result.and_then([&] { return expect_record(repository, backup.id, Kind::kPermit, true); });
   if (result && !template_id.empty()) {
     result = BackupId::parse_text(template_id).and_then([&](BackupId id) {
       return store.put_object(get_pin_prefix(id) + backup.id.format_text(), {});
@@ -79,8 +85,9 @@ Result<void> delete_pin(const Repository& repository, BackupId id, const std::st
       .and_then([&] { return release_template(repository, *template_id); });
 }
 
-/// Writes the tombstone, and then deletes the begin record if `is_still_unused`.
-Result<void> unlink_if_unused(const Repository& repository, BackupId id,
+/// Writes the tombstone, and then deletes the begin record if `is_still_unused`. Unless
+/// `needs_tombstone`, it also does so on a target that has no room for one.
+Result<void> unlink_if_unused(const Repository& repository, BackupId id, bool needs_tombstone,
                               absl::FunctionRef<Result<bool>()> is_still_unused) {
   ObjectStore& store = repository.get_store();
   const std::string begin_key = get_record_key(id, Kind::kBegin);
@@ -95,12 +102,18 @@ Result<void> unlink_if_unused(const Repository& repository, BackupId id,
   if (is_full) {
     result = store.put_object(tombstone_key, {});
   }
+  if (!needs_tombstone && get_error_code(result) == ErrorCode::kNoSpace) {
+    result = {};
+  }
   return result.and_then(is_still_unused).and_then([&](bool is_unused) {
     if (!is_unused) {
       return Result<void>();
     }
-    return store.delete_object(begin_key).and_then(
-        [&] { return is_full ? delete_pin(repository, id, *begin) : Result<void>(); });
+    return store.delete_object(begin_key).and_then([&] {
+      // A template whose tombstone does not fit remains, which must not stop this collection.
+      Result<void> unpinned = is_full ? delete_pin(repository, id, *begin) : Result<void>();
+      return get_error_code(unpinned) == ErrorCode::kNoSpace ? Result<void>() : unpinned;
+    });
   });
 }
 
@@ -140,6 +153,10 @@ Result<void> mark_packs(const Repository& repository, BackupId id, KeySet& visit
 /// The tombstone is deleted last, so that the next collection repeats an interrupted call.
 Result<void> delete_records(const Repository& repository, BackupId id, BackupRecords records) {
   ObjectStore& store = repository.get_store();
+  // A backup that had only its permit may have begun since, so a later tombstone proves nothing.
+  if (!records.has_tombstone) {
+    return delete_objects(store, records.keys);
+  }
   const std::string tombstone_key = get_record_key(id, Kind::kTombstone);
   std::erase(records.keys, tombstone_key);
   const Result<std::string> tombstone = store.get_object(tombstone_key, {});
@@ -201,8 +218,14 @@ Result<StoredBackup> write_backup(const Repository& repository, std::uint64_t fa
       .and_then([&] { return upload_content(repository, source, backup); })
       .and_then(
           [&] { return repository.write_record(backup.id, Kind::kManifest, backup.manifest); })
+      .and_then([&] { return expect_record(repository, backup.id, Kind::kPermit, true); })
       .and_then([&] { return check_not_condemned(repository, backup.id); })
-      .map([&] { return backup; })
+      .map([&] {
+        // One that remains has no effect, and is deleted with the backup.
+        std::ignore =
+            repository.get_store().delete_object(get_record_key(backup.id, Kind::kPermit));
+        return backup;
+      })
       .or_else([&](const Error& /*error*/) {
         // If this fails too, the family's next backup repeats it.
         std::ignore = unlink_backup(repository, backup.id);
@@ -238,11 +261,8 @@ Result<void> verify_records(const Repository& repository, const StoredBackup& ba
 }
 
 Result<void> unlink_backup(const Repository& repository, BackupId id) {
-  Result<void> result = unlink_if_unused(repository, id, [] { return Result<bool>(true); });
-  // A full target has no room for the tombstone, without which only a pin may remain.
-  return get_error_code(result) == ErrorCode::kNoSpace
-             ? repository.get_store().delete_object(get_record_key(id, Kind::kBegin))
-             : result;
+  return unlink_if_unused(repository, id, /*needs_tombstone=*/false,
+                          [] { return Result<bool>(true); });
 }
 
 Result<void> abort_pending_backups(const Repository& repository, const BackupListing& listing,
@@ -251,8 +271,12 @@ Result<void> abort_pending_backups(const Repository& repository, const BackupLis
   for (const auto& entry : listing) {
     if (result && entry.second.is_pending() &&
         get_start_unix_milliseconds(entry.first) <= max_start_milliseconds) {
-      result = unlink_if_unused(repository, entry.first, [&] {
-        return repository.has_record(entry.first, Kind::kManifest).map(std::logical_not());
+      // Unlike a tombstone, the permit's deletion also reaches a writer on a full target.
+      result = unlink_if_unused(repository, entry.first, /*needs_tombstone=*/false, [&] {
+        return repository.get_store()
+            .delete_object(get_record_key(entry.first, Kind::kPermit))
+            .and_then([&] { return repository.has_record(entry.first, Kind::kManifest); })
+            .map(std::logical_not());
       });
     }
   }
@@ -275,7 +299,7 @@ Result<void> release_template(const Repository& repository, BackupId id) {
       return backup || backup.error().code == ErrorCode::kNotFound ? Result<void>()
                                                                    : forward_error(backup);
     }
-    return unlink_if_unused(repository, id, is_unpinned)
+    return unlink_if_unused(repository, id, /*needs_tombstone=*/true, is_unpinned)
         .and_then([&] { return collect_garbage(repository, id.family); })
         .map([](bool /*is_collected*/) {});
   });

@@ -4,7 +4,9 @@
 
 #include <map>
 #include <mutex>
+#include <semaphore>
 #include <set>
+#include <thread>
 
 #include "backup/block_index.h"
 #include "base/random.h"
@@ -35,11 +37,18 @@ class MemoryStore final : public ObjectStore {
     remaining_count_ = request_index;
     interruption_ = std::move(interruption);
   }
+  void refuse_puts() { is_full_ = true; }
   [[nodiscard]] bool was_interrupted() const { return remaining_count_ < 0; }
 
   Result<void> put_object(const std::string& key, ByteSpan data) override {
     const std::scoped_lock lock(mutex_);
-    return begin_request().map([&] { objects_[key] = to_string_view(data); });
+    return begin_request().and_then([&]() -> Result<void> {
+      if (is_full_) {
+        return make_error(ErrorCode::kNoSpace, "no room for {}", key);
+      }
+      objects_[key] = to_string_view(data);
+      return {};
+    });
   }
 
   Result<std::string> get_object(const std::string& key, std::optional<ByteRange> range) override {
@@ -90,6 +99,7 @@ class MemoryStore final : public ObjectStore {
   int remaining_count_ = 0;
   std::function<bool()> interruption_;
   bool is_running_ = true;
+  bool is_full_ = false;
 };
 
 class ImageSource final : public BackupSource {
@@ -311,6 +321,66 @@ TEST_F(BackupLifecycleTest, WriterIsAbortedAtAnyRequest) {
         abort_backups(kFamily);
         return true;
       });
+}
+
+TEST_F(BackupLifecycleTest, FullTargetIsEmptiedAfterAWriterCrashesAtAnyRequest) {
+  const auto store = std::make_shared<MemoryStore>(objects_);
+  store->refuse_puts();
+  const Repository full(store, kKey);
+  try_each_interleaving([&] { prepare_chain(); },
+                        [&](const Repository& writer) {
+                          std::ignore = add_backup(writer, &second_);
+                          const BackupListing listing = full.list_records(kFamily).value();
+                          ASSERT_TRUE(abort_pending_backups(full, listing));
+                          check_listed_backups();
+                          for (const auto& [id, records] : listing) {
+                            if (records.is_complete()) {
+                              delete_backup(full, id);
+                            }
+                          }
+                          EXPECT_THAT(objects_, IsEmpty());
+                        },
+                        [] { return false; });
+}
+
+// The abort begins before any request of the writer, and pauses before any of its own requests
+// until the writer has returned.
+TEST_F(BackupLifecycleTest, AbortOnAFullTargetKeepsAConfirmedBackup) {
+  bool has_paused = true;
+  for (int pause_index = 0; std::exchange(has_paused, false); ++pause_index) {
+    std::binary_semaphore writer_turn(0);
+    std::binary_semaphore abort_turn(0);
+    std::thread abort_thread;
+    const auto run_abort = [&] {
+      const auto store = std::make_shared<MemoryStore>(objects_);
+      store->refuse_puts();
+      store->interrupt_at(pause_index, [&] {
+        has_paused = true;
+        writer_turn.release();
+        abort_turn.acquire();
+        return true;
+      });
+      EXPECT_TRUE(abort_pending_backups(Repository(store, kKey),
+                                        repository_.list_records(kFamily).value()));
+      if (!store->was_interrupted()) {
+        writer_turn.release();
+        abort_turn.acquire();
+      }
+    };
+    try_each_interleaving([&] { prepare_chain(); },
+                          [&](const Repository& writer) {
+                            std::ignore = add_backup(writer, &second_);
+                            if (abort_thread.joinable()) {
+                              abort_turn.release();
+                              abort_thread.join();
+                            }
+                          },
+                          [&] {
+                            abort_thread = std::thread(run_abort);
+                            writer_turn.acquire();
+                            return true;
+                          });
+  }
 }
 
 TEST_F(BackupLifecycleTest, SurvivorIsReplacedAtAnyRequestOfADeletion) {

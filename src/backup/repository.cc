@@ -105,7 +105,7 @@ std::string BackupId::format_text() const {
 }
 
 std::string get_record_key(BackupId id, BackupRecordKind kind) {
-  static constexpr std::array kSuffixes{"begin", "manifest", "tombstone", "bridge"};
+  static constexpr std::array kSuffixes{"begin", "manifest", "tombstone", "bridge", "permit"};
   return fmt::format("{}{:016x}/{:016x}.{}", kRecordPrefix, id.family, id.sequence,
                      kSuffixes.at(static_cast<std::size_t>(kind)));
 }

@@ -27,7 +27,7 @@ struct BackupId {
   friend auto operator<=>(const BackupId&, const BackupId&) = default;
 };
 
-enum class BackupRecordKind : std::uint8_t { kBegin, kManifest, kTombstone, kBridge };
+enum class BackupRecordKind : std::uint8_t { kBegin, kManifest, kTombstone, kBridge, kPermit };
 
 /// The records of one backup that a listing has found.
 struct BackupRecords {

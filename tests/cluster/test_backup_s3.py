@@ -1,9 +1,18 @@
 """Backups to a real MinIO restore into a new cluster."""
 
+import contextlib
 import random
+import subprocess
 
 import pytest
-from backup_support import SMALL_CLUSTER, TARGET, BackupTarget, get_json_error, list_open_jobs
+from backup_support import (
+    SMALL_CLUSTER,
+    TARGET,
+    BackupTarget,
+    get_json_error,
+    list_open_jobs,
+    mount_tmpfs,
+)
 from dev_cluster import MIB, wait_until
 from kobalt_bench.minio import BUCKET, MinioServer
 from transfer_support import import_contents, write_volume
@@ -76,3 +85,33 @@ def test_secret_files_may_have_a_byte_order_mark(start_cluster, minio, tmp_path)
         path.write_text(text, encoding="utf-8-sig", newline="\r\n")
 
     assert target.list_backups() == []
+
+
+def test_deletion_frees_a_full_bucket_with_a_pending_backup(start_cluster, tmp_path):
+    directory = tmp_path / "storage"
+    with mount_tmpfs(directory, "size=128m"), MinioServer(directory / "minio") as minio:
+        cluster = start_cluster(**SMALL_CLUSTER)
+        target = BackupTarget(cluster, tmp_path, *minio.list_target_options(""))
+        import_contents(cluster, "vm", random.randbytes(8 * MIB))
+        backup_id = target.create_backup("vm")["id"]
+        # A killed worker leaves these records.
+        family, sequence = backup_id.split("-")
+        for suffix in ("permit", "begin"):
+            key = f"/backups/{family}/{int(sequence, 16) + 1:016x}.{suffix}"
+            minio.send_request(key, "--request", "PUT", "--data", "")
+
+        def fill_bucket():
+            """Returns whether it refuses an empty object. MinIO caches the free space."""
+            with contextlib.suppress(OSError), (directory / "filler").open("ab") as file:
+                file.write(bytes(128 * MIB))
+            try:
+                minio.send_request("/probe", "--request", "PUT", "--data", "")
+            except subprocess.CalledProcessError:
+                return True
+            return False
+
+        wait_until(fill_bucket, "the bucket is full")
+        target.run_command("delete", backup_id)
+        wait_until(fill_bucket, "the bucket is full again")
+        cluster.run_kobalt("backup", "create", "vm", "--to", TARGET, "--wait", check=False)
+        assert not any(key.startswith(f"packs/{family}/{sequence}") for key in minio.list_keys())

@@ -127,8 +127,15 @@ Result<void> SnapshotUploader::consider_base(UploadPlan& plan, const proto::Snap
 
 Result<StoredBackup> SnapshotUploader::execute_plan(UploadPlan plan) {
   // This job has the volume's lock, so the writers of pending backups have stopped.
-  Result<void> result =
-      attempt_.run_blocking([&] { return abort_pending_backups(repository_, plan.listing); });
+  Result<void> result = attempt_.run_blocking([&] {
+    return abort_pending_backups(repository_, plan.listing).map([&] {
+      // They have stopped the collections, and this backup may need the space.
+      if (std::ranges::any_of(plan.listing,
+                              [](const auto& entry) { return entry.second.is_pending(); })) {
+        std::ignore = collect_garbage(repository_, plan.family);
+      }
+    });
+  });
   if (result && !plan.result) {
     result = access_.use_attachment(
         attempt_.get_session().make_request<proto::AttachVolumeRequest>(
