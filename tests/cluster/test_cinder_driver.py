@@ -1,5 +1,7 @@
 """The packaged Cinder driver, on Debian's python3-cinder and a real cluster."""
 
+import contextlib
+import functools
 import json
 import os
 import random
@@ -70,7 +72,8 @@ def cluster(start_cluster):
 
 
 @pytest.fixture
-def driver(cluster, tmp_path):
+def start_driver(cluster, tmp_path):
+    """Returns a context manager that runs one process of the driver."""
     run_command(REPOSITORY_DIRECTORY / "scripts/fetch_cinder.sh")
     package = run_command(REPOSITORY_DIRECTORY / "integrations/cinder/package.sh", tmp_path)
     run_command("dpkg-deb", "--extract", package.stdout.strip(), tmp_path / "package")
@@ -82,8 +85,20 @@ def driver(cluster, tmp_path):
         + f"kobalt_api_settings_file = {settings_path}\n"
         + f"kobalt_gateway_names = {CONNECTOR['host']}:{GATEWAY_NAME}\n"
         + "kobalt_api_timeout = 120\n"
+        + f"[DEFAULT]\nstate_path = {tmp_path}\n"
     )
     roots = (REPOSITORY_DIRECTORY / "build/cinder", tmp_path / "package")
+    return functools.partial(run_driver, config_path, roots)
+
+
+@pytest.fixture
+def driver(start_driver):
+    with start_driver() as driver_process:
+        yield driver_process
+
+
+@contextlib.contextmanager
+def run_driver(config_path, roots):
     with subprocess.Popen(
         [sys.executable, Path(__file__).with_name("cinder_driver_process.py"), config_path],
         env=os.environ | {"PYTHONPATH": ":".join(str(root / MODULE_DIRECTORY) for root in roots)},
@@ -175,3 +190,30 @@ def test_kernel_device_is_attached_migrated_and_evacuated(cluster, driver, tmp_p
     assert not driver.call_method("terminate_connection", attached, CONNECTOR)
     assert get_gateway_names() == set()
     assert run_on_volume(cluster, volume, read_range, MIB).startswith(b"#!/bin/busybox sh")
+
+
+def test_device_that_two_concurrent_detaches_have_kept_is_detached(cluster, start_driver):
+    connector = {"host": "gateway-1"}
+    deleted, extended, reverted, used = volumes = [make_volume() for _ in range(4)]
+    snapshot = make_snapshot(reverted)
+    with start_driver() as driver:
+        for volume in volumes:
+            driver.call_method("create_volume", volume)
+        driver.call_method("create_snapshot", snapshot)
+        for volume in volumes:
+            cluster.attach_volume(get_name(volume))
+            # Cinder has loaded the volume for both calls before either has deleted its attachment.
+            attached = volume | make_attachments(connector, connector)
+            for _ in range(2):
+                assert driver.call_method("terminate_connection", attached, connector)
+
+    with start_driver() as driver:
+        driver.call_method("delete_volume", deleted)
+        driver.call_method("extend_volume", extended, 2)
+        driver.call_method("revert_to_snapshot", None, reverted, snapshot)
+        # These two calls were repetitions of one detach, so an attachment remains.
+        refused = driver.try_method("extend_volume", used | make_attachments(connector), 2)
+        assert "detach the volume" in refused["error"]
+        # A later attachment is not Cinder's.
+        cluster.attach_volume(get_name(extended))
+        assert "is attached" in driver.try_method("delete_volume", extended)["error"]

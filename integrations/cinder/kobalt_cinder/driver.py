@@ -10,6 +10,7 @@ from oslo_config import cfg
 from oslo_log import log
 
 from kobalt_cinder.api_client import RETRY_DELAY_SECONDS, ApiClient, ApiError
+from kobalt_cinder.kept_devices import KeptDevices
 
 LOG = log.getLogger(__name__)
 
@@ -41,6 +42,7 @@ OPTIONS = [
     ),
 ]
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
+cfg.CONF.import_opt("state_path", "cinder.common.config")
 
 Connector = dict[str, Any]
 
@@ -72,6 +74,7 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
         self._api = ApiClient(
             Path(self.configuration.kobalt_api_settings_file), self.configuration.kobalt_api_timeout
         )
+        self._kept_devices = KeptDevices(Path(cfg.CONF.state_path) / "kobalt-kept-devices")
 
     def check_for_setup_error(self) -> None:
         self._api.send_request("GET", "/v1/status")
@@ -112,9 +115,11 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
         self._create_clone(volume, src_vref.name)
 
     def delete_volume(self, volume: Any) -> None:
+        self._detach_unused_devices(volume)
         self._api.change_volume(volume.name, "DELETE", "?if_exists=true&defer=true")
 
     def extend_volume(self, volume: Any, new_size: int) -> None:
+        self._detach_unused_devices(volume)
         if gateway_names := self._fetch_gateway_names(volume):
             raise exception.InvalidVolume(
                 reason=f"{volume.name} is attached to {', '.join(gateway_names)}, and Nova cannot "
@@ -131,6 +136,7 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
         self._api.change_volume(snapshot.volume_name, "DELETE", subpath)
 
     def revert_to_snapshot(self, context: Any, volume: Any, snapshot: Any) -> None:
+        self._detach_unused_devices(volume)
         self._api.change_volume(volume.name, "POST", f"/snapshots/{snapshot.name}/rollback")
 
     def snapshot_revert_use_temp_snapshot(self) -> bool:
@@ -151,7 +157,10 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
             raise exception.InvalidConnectorException(missing="host")
 
     def initialize_connection(self, volume: Any, connector: Connector) -> dict[str, Any]:
-        device_path = self._attach_to_gateway(volume, self._get_gateway_name(connector))
+        gateway_name = self._get_gateway_name(connector)
+        self._kept_devices.remove_device(volume.name, gateway_name)
+        self._detach_unused_devices(volume)
+        device_path = self._attach_to_gateway(volume, gateway_name)
         return {
             "driver_volume_type": "local",
             "data": {"device_path": device_path, "discard": True},
@@ -160,10 +169,12 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
     def terminate_connection(self, volume: Any, connector: Connector | None, **_: Any) -> bool:
         """Returns whether the device remains for another attachment. No connector means all."""
         if connector and self._has_other_attachment(volume, connector):
+            self._kept_devices.add_device(volume.name, self._get_gateway_name(connector))
             return True
         for gateway_name in self._fetch_gateway_names(volume):
             if not connector or gateway_name == self._get_gateway_name(connector):
                 self._detach_from_gateway(volume, gateway_name)
+                self._kept_devices.remove_device(volume.name, gateway_name)
         return False
 
     def _create_clone(self, volume: Any, source_path: str) -> None:
@@ -196,14 +207,24 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
 
     def _has_other_attachment(self, volume: Any, connector: Connector) -> bool:
         """A resize on one host has two attachments, and Cinder's own copies have no record."""
-        gateway_name = self._get_gateway_name(connector)
-        connectors = [
+        connectors = self._list_connectors(volume, self._get_gateway_name(connector))
+        return len(connectors) > (1 if connector in connectors else 0)
+
+    def _list_connectors(self, volume: Any, gateway_name: str) -> list[Connector]:
+        return [
             attachment.connector
             for attachment in volume.volume_attachment
             if (attachment.connector or {}).get("host")
             and self._get_gateway_name(attachment.connector) == gateway_name
         ]
-        return len(connectors) > (1 if connector in connectors else 0)
+
+    def _detach_unused_devices(self, volume: Any) -> None:
+        """Two concurrent detaches on one host each see the other's record, and keep the device."""
+        for gateway_name in self._kept_devices.list_gateway_names(volume.name):
+            if not self._list_connectors(volume, gateway_name):
+                if gateway_name in self._fetch_gateway_names(volume):
+                    self._detach_from_gateway(volume, gateway_name)
+                self._kept_devices.remove_device(volume.name, gateway_name)
 
     def _attach_to_gateway(self, volume: Any, gateway_name: str) -> str:
         """Returns the address. Only a live migration, or a copy by Cinder, needs a second host."""
