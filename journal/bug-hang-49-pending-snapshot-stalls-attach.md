@@ -11,7 +11,7 @@
 - **Open.** After a takeover, as with `detach --force`, and before an upgrade is finalized, the attach still waits. Two
   unreachable replicas can acknowledge the old holder's writes to the snapshot's layer, and nothing tells them from earlier
   ones. The alternative is to move the snapshot's point in time to after the attach, which would put later writes into it.
-  Deleting the snapshot ends the wait.
+  Deleting the snapshot ends the wait, and the finding `attach_waits` prints that command.
 - **Test.** `test_restarted_gateway_serves_while_a_snapshot_waits_for_a_quorum`,
   `CatalogTest.TakeoverRevisionOutlastsRestartsUntilACleanDetach`. For the open part,
   `test_takeover_does_not_wait_for_a_pending_snapshot_without_a_quorum` is expected to fail.

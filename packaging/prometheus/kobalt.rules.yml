@@ -64,6 +64,10 @@ groups:
         expr: max without (instance) (kobalt_cluster_findings{kind="quarantined_blocks"})
         labels: {severity: warning}
         annotations: {summary: *summary, runbook: "runbook.md#quarantined_blocks"}
+      - alert: KobaltAttachWaits
+        expr: max without (instance) (kobalt_cluster_findings{kind="attach_waits"})
+        labels: {severity: warning}
+        annotations: {summary: *summary, runbook: "runbook.md#attach_waits"}
       - alert: KobaltGatewayDown
         expr: max without (instance) (kobalt_cluster_findings{kind="gateway_down"})
         labels: {severity: warning}

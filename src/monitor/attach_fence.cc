@@ -80,9 +80,8 @@ void distribute_fence(Leader& leader, proto::AttachMode mode, proto::AttachVolum
     const auto is_unfenced = [&](ServerId server_id) {
       return leader.get_distributor().is_unfenced(server_id, volume.revision());
     };
-    reply.set_has_unfenced_server(std::ranges::any_of(map.servers, [&](const auto& server) {
-      return leader.get_distributor().is_unfenced(server.first, get_takeover_revision(volume));
-    }));
+    reply.set_has_unfenced_server(
+        leader.get_distributor().has_unfenced_server(get_takeover_revision(volume)));
     const Result<void> fence =
         mode == proto::ATTACH_FORCE ? check_fence(map, volume, is_unfenced) : Result<void>();
     callback(fence.map([&] { return std::move(reply); }).map_error([&](Error error) {

@@ -14,6 +14,7 @@
 #include "monitor/servers/abandoned_copies.h"
 #include "monitor/servers/reconfiguration.h"
 #include "monitor/servers/registration.h"
+#include "monitor/status/blocking_snapshots.h"
 #include "monitor/status/scrub_status.h"
 #include "monitor/status/status_report.h"
 #include "monitor/upgrade/finalization.h"
@@ -323,6 +324,7 @@ proto::ClusterStatus Leader::get_status(std::uint64_t check_round) {
   expiry_checks_.add_to_status(status);
   lost_changes_.add_to_status(status);
   row_confirmation_.add_to_status(status);
+  add_blocking_snapshots(state_, distributor_, status);
   add_key_status(state_, tracker_, key_custody_, status);
   add_backup_status(state_, backups_, options_.read_unix_milliseconds(), status);
   return status;

@@ -37,6 +37,8 @@ inline constexpr auto kFindingKinds = [] {
        "Resolve the other findings; the requests then complete by themselves."},
       {"partitions_stalled", kUnavailable, kDelaysWait,
        "Start the servers that are down, and bring back the offline disks."},
+      {"attach_waits", kDegraded, kIsLogged,
+       "Start the servers that are down, or delete the pending snapshot that the text names."},
       {"damaged_blocks", kDegraded, kIsLogged,
        "Run `kobalt damage list`, and resolve each range as the runbook describes."},
       {"quarantined_blocks", kNotice, kIsLogged,

@@ -63,6 +63,33 @@ def test_restarted_gateway_serves_while_a_snapshot_waits_for_a_quorum(start_clus
     assert read_range(snapshot, offset_bytes, BLOCK_BYTES) == OLD_BLOCK
 
 
+def test_command_in_status_ends_the_wait_of_an_attach_for_a_pending_snapshot(start_cluster):
+    cluster = start_cluster(
+        servers=6, disks=1, disk_size="128M", partitions=64, gateways=2, rebuild_delay="1h"
+    )
+    _, _, offset_bytes = start_snapshot_without_quorum(cluster)
+
+    def list_texts():
+        findings = cluster.query_json("status")["findings"]
+        return [finding["text"] for finding in findings if finding["kind"] == "attach_waits"]
+
+    cluster.wait_for_problem("have no quorum")
+    assert not list_texts()
+    cluster.kill_processes("gateway-1")
+    cluster.run_kobalt("volume", "detach", "disk", "--force")
+    with ThreadPoolExecutor() as executor:
+        attach = executor.submit(cluster.attach_volume, "disk", "--gateway", "gateway-2")
+        wait_until(
+            lambda: cluster.query_json("volume", "info", "disk")["holder"] == "gateway-2",
+            "the attach has begun",
+        )
+        (text,) = wait_until(list_texts, "status names the snapshot")
+        cluster.run_kobalt(*text.split("`")[1].split()[1:])
+        uri = attach.result()
+    assert read_range(connect_nbd(uri), offset_bytes, BLOCK_BYTES) == OLD_BLOCK
+    assert not list_texts()
+
+
 def test_snapshot_with_a_silent_holder_fails_and_fences_nothing(start_cluster, start_load):
     cluster = start_cluster(servers=3)
     load = start_load(cluster.create_and_attach_volume(16 * MIB))

@@ -78,6 +78,12 @@ bool UpdateDistributor::is_unfenced(ServerId server_id, std::uint64_t revision) 
   return !tracker_.get_view(server_id).is_stopped && get_known_revision(server_id) < revision;
 }
 
+bool UpdateDistributor::has_unfenced_server(std::uint64_t revision) const {
+  return std::ranges::any_of(state_.get_map().servers, [&](const auto& server) {
+    return is_unfenced(server.first, revision);
+  });
+}
+
 void UpdateDistributor::schedule_round() {
   if (!timer_.is_pending() &&
       (staged_epoch_ != state_.get_map().epoch || !next_completions_.empty())) {

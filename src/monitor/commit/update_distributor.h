@@ -33,6 +33,7 @@ class UpdateDistributor {
   /// Returns whether the server may still accept a generation that `revision` of the generation
   /// table has superseded.
   [[nodiscard]] bool is_unfenced(ServerId server_id, std::uint64_t revision) const;
+  [[nodiscard]] bool has_unfenced_server(std::uint64_t revision) const;
 
   /// Returns the last epoch whose staging has ended.
   [[nodiscard]] Epoch get_activated_epoch() const { return activated_epoch_; }
