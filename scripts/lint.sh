@@ -87,8 +87,8 @@ check_cpp() {
   clang-format-19 --dry-run --Werror "${files[@]}" || status=1
 
   # Headers are checked through the sources that include them. A source outside the build gets the
-  # flags of the most similar one inside it.
-  mapfile -t sources < <(select_files '\.(c|cc)$')
+  # flags of the most similar one inside it. No package has the headers that the fio engine needs.
+  mapfile -t sources < <(select_files '\.(c|cc)$' | grep -v '^experiments/fio_vhost_user/')
   if ! $should_run_tidy || ((${#sources[@]} == 0)); then
     return "$status"
   fi

@@ -6,12 +6,10 @@ import json
 import multiprocessing
 import time
 from collections.abc import Iterator, Sequence
-from pathlib import Path
 
 import nbd
 
 from kobalt_bench.cluster import Cluster, JsonObject, add_cluster_arguments, start_cluster
-from kobalt_bench.compare.kobalt import LIBBLKIO_ARGUMENTS
 from kobalt_bench.control import (
     BenchmarkError,
     exit_on_error,
@@ -21,6 +19,7 @@ from kobalt_bench.control import (
 )
 from kobalt_bench.process_usage import read_cpu_seconds
 from kobalt_bench.production_profile import CLUSTER_ARGUMENTS
+from kobalt_bench.vhost_user_fio import VhostUserFio, add_vhost_user_arguments
 
 VOLUME_SIZE = "4G"
 INTERFACES = ("vhost-user", "nbd", "qemu-nbd")
@@ -37,7 +36,9 @@ ROW_FORMAT = "{:<12}{:<15}{:>9}{:>9}{:>16}{:>16}"
 
 
 @contextlib.contextmanager
-def attach_interface(cluster: Cluster, interface: str) -> Iterator[Sequence[str]]:
+def attach_interface(
+    cluster: Cluster, interface: str, vhost_user_fio: VhostUserFio
+) -> Iterator[Sequence[str]]:
     """Yields fio's engine arguments. QEMU's NBD client gets its requests by vhost-user."""
     with contextlib.ExitStack() as stack:
         options = ["--protocol=vhost-user"] if interface == "vhost-user" else []
@@ -58,12 +59,12 @@ def attach_interface(cluster: Cluster, interface: str) -> Iterator[Sequence[str]
             stack.callback(qemu.kill)
             wait_until("QEMU's socket", path.exists)
             address = str(path)
-        yield (*LIBBLKIO_ARGUMENTS, f"--libblkio_path={address}")
+        yield (*vhost_user_fio.engine_arguments, vhost_user_fio.format_socket_argument(address))
 
 
 def run_fio(options: argparse.Namespace, engine: Sequence[str], *arguments: str) -> JsonObject:
     output = run_program(
-        options.libblkio_fio if "--ioengine=libblkio" in engine else "fio",
+        "fio" if "--ioengine=nbd" in engine else options.vhost_user_fio.program,
         *("--output-format=json", "--thread", "--group_reporting", "--name=guest"),
         *(f"--size={VOLUME_SIZE}", f"--randseed={time.time_ns() % 2**31}", *engine, *arguments),
     )
@@ -99,7 +100,7 @@ def get_timed_arguments(options: argparse.Namespace) -> tuple[str, ...]:
 
 
 def measure_interface(options: argparse.Namespace, cluster: Cluster, interface: str) -> None:
-    with attach_interface(cluster, interface) as engine:
+    with attach_interface(cluster, interface, options.vhost_user_fio) as engine:
         for name, arguments in JOBS.items():
             figures = measure_job(options, cluster, engine, *arguments)
             print(ROW_FORMAT.format(interface, name, *figures), flush=True)
@@ -158,16 +159,14 @@ def measure_idle_gateway(options: argparse.Namespace, cluster: Cluster) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
-    parser.add_argument(
-        "--libblkio-fio", type=Path, required=True, help="a fio that was built with libblkio"
-    )
+    add_vhost_user_arguments(parser, is_required=True)
     cases = (*INTERFACES, "neighbour", "idle")
     parser.add_argument("--cases", nargs="+", choices=cases, default=cases)
     parser.add_argument("--seconds", type=int, default=5, help="per job (default: %(default)s)")
     options = parser.parse_args()
     with exit_on_error(), start_cluster(options, CLUSTER_ARGUMENTS) as cluster:
         cluster.create_volume("guest", VOLUME_SIZE)
-        with attach_interface(cluster, "nbd") as engine:
+        with attach_interface(cluster, "nbd", options.vhost_user_fio) as engine:
             run_fio(options, engine, "--rw=write", "--bs=1M", "--iodepth=8", "--refill_buffers")
         headings = ("IOPS", "Mean us", "Gateway CPU us", "Servers CPU us")
         print(ROW_FORMAT.format("Interface", "4 KiB job", *headings))

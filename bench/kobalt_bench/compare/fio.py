@@ -115,6 +115,10 @@ class FioSystem:
         ]
         if job.pattern == "zipf":
             arguments.append(f"--random_distribution=zipf:{ZIPF_EXPONENT}")
+        if job.rate_iops:
+            percentages = (job.read_percent, 100 - job.read_percent)
+            rates = [round(job.rate_iops / job.thread_count * each / 100) for each in percentages]
+            arguments += ["--rate_process=poisson", f"--rate_iops={rates[0]},{rates[1]}"]
         for volume_argument in itertools.islice(
             itertools.cycle(self.volume_arguments), job.thread_count
         ):

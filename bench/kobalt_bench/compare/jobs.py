@@ -50,6 +50,10 @@ class Job:
     thread_count: int = THREAD_COUNT
     # The writes between two flushes, or 0.
     flush_interval: int = 0
+    # An earlier job, from whose results rate_iops is computed.
+    rate_job_name: str | None = None
+    # The mean rate of all threads' Poisson arrivals, or 0 for no limit.
+    rate_iops: float = 0
 
 
 PREFILL = Job("sequential-write", 0, "sequential", {MIB: 100}, depth=8)
@@ -62,6 +66,7 @@ JOBS = (
     Job("read-depth-1", 100, depth=1, thread_count=1),
     Job("write-depth-1", 0, depth=1, thread_count=1),
     Job("mixed", 70),
+    Job("mixed-half-rate", 70, rate_job_name="mixed"),
     Job("mixed-zipf", 70, "zipf"),
     RANDOM_WRITE,
     Job("cloud", 25, sizes=CLOUD_SIZES, flush_interval=32),

@@ -21,9 +21,10 @@ from kobalt_bench.compare.jobs import JOBS, MEDIA, THREAD_COUNT, Job, Layout
 from kobalt_bench.compare.kobalt import start_kobalt
 from kobalt_bench.compare.vitastor import VitastorInstallation, start_vitastor
 from kobalt_bench.control import exit_on_error, report_progress
-from kobalt_bench.process_usage import read_cpu_seconds
+from kobalt_bench.process_usage import read_cpu_seconds, read_private_bytes
 from kobalt_bench.production_profile import DISK_BYTES, FILL_PERCENT, compute_data_bytes
 from kobalt_bench.units import GIB, MIB
+from kobalt_bench.vhost_user_fio import add_vhost_user_arguments
 
 
 def build_layout(options: argparse.Namespace) -> Layout:
@@ -40,10 +41,13 @@ def start_system(
     parent = options.tmpfs_directory if medium == "tmpfs" else options.disk_directory
     report_progress(f"Starting {name} in {parent}")
     layout = build_layout(options)
-    if name == "kobalt":
-        return start_kobalt(exit_stack, parent, options.bin_directory, layout, options.libblkio_fio)
-    if name == "baseline":
-        return start_kobalt(exit_stack, parent, options.baseline, layout)
+    if name in report.KOBALT_SYSTEMS:
+        cluster_options = argparse.Namespace(
+            directory=parent,
+            bin_directory=options.bin_directory if name == "kobalt" else options.baseline,
+            no_read_index=options.no_read_index,
+        )
+        return start_kobalt(exit_stack, cluster_options, layout, options.vhost_user_fio)
     directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(f"-{name}", dir=parent)))
     if name == "ceph":
         return start_ceph(exit_stack, directory, layout)
@@ -67,17 +71,27 @@ def measure_job(system: FioSystem, job: Job, duration_seconds: float) -> JsonObj
         **dataclasses.asdict(measurement),
         "server_cpu_us_per_io": server_cpu_us_per_io,
         "cpu_us_per_io": server_cpu_us_per_io + measurement.client_cpu_us_per_io,
+        "server_memory_mib": max(map(read_private_bytes, system.server_pids)) / MIB,
     }
+
+
+def limit_job_rate(job: Job, runs: list[JsonObject]) -> Job:
+    """Gives a job with `rate_job_name` half of that job's lowest rate in `runs`."""
+    if not job.rate_job_name:
+        return job
+    peak_iops = min(run["iops"] for run in runs if run["job"] == job.rate_job_name)
+    return dataclasses.replace(job, rate_iops=peak_iops / 2)
 
 
 def measure_medium(options: argparse.Namespace, medium: str) -> list[JsonObject]:
     jobs = [job for job in JOBS if job.name in options.jobs]
-    runs = []
+    runs: list[JsonObject] = []
     with contextlib.ExitStack() as exit_stack:
         systems = {
             name: start_system(exit_stack, options, medium, name) for name in options.systems
         }
-        for job in jobs:
+        for unlimited_job in jobs:
+            job = limit_job_rate(unlimited_job, runs)
             for name, system in [*systems.items()] * options.repetitions:
                 if medium == "disk":
                     initial_count = count_device_operations(options.disk_directory)
@@ -120,8 +134,9 @@ def parse_arguments() -> argparse.Namespace:
         help="an installation with lib/libfio_vitastor.so, and its mon-main.js",
     )
     add_option("--tmpfs-osd", default="vitastor-osd", help="Vitastor's server program on tmpfs")
-    add_option("--baseline", type=Path, help="the programs of another Kobalt, which uses NBD")
-    add_option("--libblkio-fio", type=Path, help="a fio with libblkio, to use vhost-user-blk")
+    add_option("--baseline", type=Path, help="the programs of another Kobalt")
+    add_vhost_user_arguments(parser, is_required=False)
+    add_option("--no-read-index", action="store_true", help="Kobalt caches only 2%% of its index")
     add_option("--disk-mib", type=int, default=DISK_BYTES // MIB, help="of each of the 12 disks")
     add_option("--fill-percent", type=int, default=FILL_PERCENT, help="of the disks' capacity")
     add_option(
@@ -133,6 +148,9 @@ def parse_arguments() -> argparse.Namespace:
         options.systems = [name for name in system_names if name not in missing_names]
     for name in set(options.systems).intersection(missing_names):
         parser.error(f"the system {name} needs --{name}")
+    for job in JOBS:
+        if job.name in options.jobs and job.rate_job_name not in (None, *options.jobs):
+            parser.error(f"the job {job.name} needs the job {job.rate_job_name}")
     if options.seconds <= 0 or options.repetitions <= 0:
         parser.error("--seconds and --repetitions must be positive")
     return options

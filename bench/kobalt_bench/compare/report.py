@@ -27,6 +27,8 @@ LINES = (
     Line("4 KiB, 70% reads, CPU µs per I/O", "mixed", "cpu_us_per_io", is_lower_better=True),
     Line("4 KiB, 70% reads, p99 of reads, µs", "mixed", "read_p99_us", is_lower_better=True),
     Line("4 KiB, 70% reads, p99 of writes, µs", "mixed", "write_p99_us", is_lower_better=True),
+    Line("The same at an equal rate, IOPS", "mixed-half-rate", "iops"),
+    Line("At that rate, p99 of reads, µs", "mixed-half-rate", "read_p99_us", is_lower_better=True),
     Line("4 KiB, 70% reads, Zipf, IOPS", "mixed-zipf", "iops"),
     Line("4 KiB writes, IOPS", "write", "iops"),
     Line("4 KiB writes, CPU µs per I/O", "write", "cpu_us_per_io", is_lower_better=True),
@@ -38,6 +40,7 @@ LINES = (
     Line("1 MiB writes, MiB/s", "sequential-write", "mib_per_second"),
     Line("1 MiB reads, MiB/s", "sequential-read", "mib_per_second"),
     Line("75% writes, mixed sizes, IOPS", "cloud", "iops"),
+    Line("A server's memory, MiB", "mixed", "server_memory_mib", is_lower_better=True),
 )
 
 # The figure of each repetition, by system.
