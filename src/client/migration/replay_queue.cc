@@ -22,6 +22,9 @@ Callback<T> ReplayQueue::make_completion(OperationIterator operation) {
     if (!result && result.error().code == ErrorCode::kFenced && fence_handler_()) {
       return;
     }
+    if (operation->is_write()) {
+      running_writes_.remove_range(operation->get_range());
+    }
     if (result && !operation->skipped_pieces.empty()) {
       operation->repeated_pieces = std::exchange(operation->skipped_pieces, {});
       operation->is_stalled = false;
@@ -81,6 +84,7 @@ void ReplayQueue::interrupt_operations() {
     operation.is_stalled = false;
   }
   waiting_.splice(waiting_.begin(), running_);
+  running_writes_ = {};
 }
 
 void ReplayQueue::fail_waiting_operations(const Error& error) {
@@ -157,10 +161,11 @@ bool ReplayQueue::overlaps_earlier_write(const Operation& operation,
     return other.blocks_write(operation) &&
            (!is_new_discard || other.sequence < operation.sequence);
   };
-  return operation.is_write() &&
-         (std::ranges::any_of(running_, blocks) || std::any_of(waiting_.begin(), end, blocks) ||
-          (operation.kind == Kind::kDiscard && !is_new_discard &&
-           overlaps_started_write(operation.get_range())));
+  return operation.is_write() && ((running_writes_.may_overlap(operation.get_range()) &&
+                                   std::ranges::any_of(running_, blocks)) ||
+                                  std::any_of(waiting_.begin(), end, blocks) ||
+                                  (operation.kind == Kind::kDiscard && !is_new_discard &&
+                                   overlaps_started_write(operation.get_range())));
 }
 
 bool ReplayQueue::overlaps_started_write(ByteRange range) const {
@@ -209,6 +214,9 @@ DiscardObserver ReplayQueue::make_discard_observer(OperationIterator operation) 
 void ReplayQueue::run_operation(Volume& volume, OperationList& source,
                                 OperationIterator operation) {
   running_.splice(running_.end(), source, operation);
+  if (operation->is_write()) {
+    running_writes_.add_range(operation->get_range());
+  }
   switch (operation->kind) {
     case Kind::kRead:
       volume.read_cancellable(operation->get_range(), operation->reader_id,

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/overlap_filter.h"
 #include "client/volume/volume.h"
 
 namespace kobalt {
@@ -112,6 +113,8 @@ class ReplayQueue {
   absl::AnyInvocable<void()> progress_handler_;
   OperationList waiting_;
   OperationList running_;
+  /// The ranges of the writes and discards in running_.
+  OverlapFilter running_writes_;
   /// Recycled list nodes, so that an operation allocates nothing here.
   OperationList free_;
   std::uint64_t last_sequence_ = 0;

@@ -20,8 +20,12 @@ bool WriteOrder::admit_request() {
 
 std::uint64_t WriteOrder::add_write(ByteRange range, std::deque<std::size_t>& ready_indexes,
                                     std::size_t request_index) {
-  const std::ptrdiff_t predecessor_count = std::ranges::count_if(
-      writes_, [&](const Write& write) { return has_overlap(write.range, range); });
+  const std::ptrdiff_t predecessor_count =
+      write_ranges_.may_overlap(range)
+          ? std::ranges::count_if(
+                writes_, [&](const Write& write) { return has_overlap(write.range, range); })
+          : 0;
+  write_ranges_.add_range(range);
   writes_.push_back({++last_write_id_, range, predecessor_count, &ready_indexes, request_index});
   if (predecessor_count == 0) {
     ready_indexes.push_back(request_index);
@@ -34,6 +38,7 @@ std::uint64_t WriteOrder::add_write(ByteRange range, std::deque<std::size_t>& re
 void WriteOrder::remove_write(std::uint64_t write_id) {
   auto write = std::ranges::lower_bound(writes_, write_id, {}, &Write::write_id);
   const ByteRange range = write->range;
+  write_ranges_.remove_range(range);
   for (write = writes_.erase(write); deferred_count_ > 0 && write != writes_.end(); ++write) {
     if (has_overlap(write->range, range) && --write->predecessor_count == 0) {
       --deferred_count_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/byte_range.h"
+#include "base/overlap_filter.h"
 #include "io/event_loop.h"
 
 namespace kobalt::vhost_user {
@@ -46,6 +47,7 @@ class WriteOrder {
   bool has_recovered_ = false;
   /// Sorted by id.
   std::vector<Write> writes_;
+  OverlapFilter write_ranges_;
   std::uint64_t last_write_id_ = 0;
   std::size_t deferred_count_ = 0;
 };
