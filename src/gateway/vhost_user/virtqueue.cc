@@ -29,8 +29,15 @@ constexpr std::uint16_t kMovingHeadMark = 0xFFFF;
 constexpr std::uint16_t kUnstartedFlag = 0x8000;
 static_assert(kMaxQueueSize <= kUnstartedFlag);
 
-// Each side stores one index and then loads the other side's, which needs sequential consistency.
 std::uint16_t load_field(std::uint16_t& field) { return std::atomic_ref(field).load(); }
+
+/// Each side stores an index and then loads the other side's, to decide whether to sleep or to
+/// notify. Only that load needs the earlier stores to be visible, and a fence waits for cache lines
+/// that the guest's core holds.
+std::uint16_t load_field_after_fence(std::uint16_t& field) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  return load_field(field);
+}
 
 std::uint16_t* find_ring(const GuestMemory& memory, std::uint64_t address,
                          std::size_t entry_field_count, std::size_t alignment_bytes) {
@@ -159,7 +166,10 @@ Result<bool> Virtqueue::take_request(DescriptorChain& chain) {
   }
   // The event index already asks the guest to notify the device of the next request.
   const std::uint16_t next_index = get_next_available_index();
-  const std::uint16_t available_count = load_field(available_[kIndexField]) - next_index;
+  std::uint16_t available_count = load_field(available_[kIndexField]) - next_index;
+  if (available_count == 0) {
+    available_count = load_field_after_fence(available_[kIndexField]) - next_index;
+  }
   if (available_count == 0) {
     return false;
   }
@@ -274,7 +284,8 @@ bool Virtqueue::publish_completions() {
   if (is_first_call || !settings_.has_event_index) {
     return is_first_call || (load_field(available_[kFlagsField]) & kNoInterruptFlag) == 0;
   }
-  const std::uint16_t event_index = load_field(available_[kFirstEntryField + settings_.size]);
+  const std::uint16_t event_index =
+      load_field_after_fence(available_[kFirstEntryField + settings_.size]);
   return static_cast<std::uint16_t>(event_index - previous_index) <
          static_cast<std::uint16_t>(used_index_ - previous_index);
 }
@@ -302,7 +313,7 @@ void Virtqueue::store_used_index(std::uint16_t previous_index) {
 
 void Virtqueue::store_used_field(std::size_t field_index, std::uint16_t value) {
   if (load_field(used_[field_index]) != value) {
-    std::atomic_ref(used_[field_index]).store(value);
+    std::atomic_ref(used_[field_index]).store(value, std::memory_order_release);
   }
 }
 
