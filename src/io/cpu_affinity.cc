@@ -27,6 +27,17 @@ int count_allowed_cores() {
   return CPU_COUNT(&cores) > 0 ? CPU_COUNT(&cores) : 1;
 }
 
+std::vector<int> list_allowed_cores() {
+  const cpu_set_t cores = read_allowed_cores();
+  std::vector<int> core_ids;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores)) {
+      core_ids.push_back(core);
+    }
+  }
+  return core_ids;
+}
+
 void pin_thread(std::size_t core_index) {
   static const cpu_set_t kProcessCores = read_allowed_cores();
   get_process_cores() = &kProcessCores;

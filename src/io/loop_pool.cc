@@ -16,8 +16,8 @@ using Seconds = std::chrono::duration<double>;
 
 /// The kernel reports idle time in steps of 10 ms.
 constexpr Duration kIdleSampleInterval = std::chrono::milliseconds(40);
-/// The kernel queues threads on busy cores well before the last core is in use. So a machine has
-/// spare cores if this share of them is idle, or this number.
+/// The kernel queues threads on busy cores well before the last core is in use. So a process has
+/// spare cores if this share of its cores is idle, or this number.
 constexpr double kSpareCoreShare = 0.2;
 constexpr double kSpareCoreCount = 6;
 
@@ -83,9 +83,13 @@ Result<std::unique_ptr<LoopPool>> LoopPool::create(std::size_t max_thread_count,
 
 LoopPool::LoopPool(std::size_t max_thread_count, bool should_pin_threads)
     : should_pin_threads_(should_pin_threads),
-      machine_core_count_(::sysconf(_SC_NPROCESSORS_ONLN)),
-      is_confined_(count_allowed_cores() < machine_core_count_),
-      placement_(max_thread_count) {}
+      allowed_core_count_(count_allowed_cores()),
+      placement_(max_thread_count) {
+  // The machine's load says little about the cores of a confined process.
+  if (allowed_core_count_ < ::sysconf(_SC_NPROCESSORS_ONLN)) {
+    machine_load_.select_cores(list_allowed_cores());
+  }
+}
 
 LoopPool::~LoopPool() {
   // The destructor of a returned task may send one.
@@ -166,10 +170,8 @@ void LoopPool::update_spare_cores(TimePoint now) {
     return;
   }
   next_idle_sample_time_ = now + kIdleSampleInterval;
-  const auto core_count = static_cast<double>(machine_core_count_);
-  // The machine's load says little about the cores of a confined process.
-  has_spare_cores_ = is_confined_ || machine_load_.measure_idle_cores(now) >=
-                                         std::min(kSpareCoreShare * core_count, kSpareCoreCount);
+  has_spare_cores_ = machine_load_.measure_idle_cores(now) >=
+                     std::min(kSpareCoreShare * allowed_core_count_, kSpareCoreCount);
 }
 
 void LoopPool::sample_load(TimePoint now, Duration elapsed) {

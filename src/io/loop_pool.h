@@ -102,8 +102,7 @@ class LoopPool {
 
   MainLoop main_;
   bool should_pin_threads_;
-  std::int64_t machine_core_count_;
-  bool is_confined_;
+  int allowed_core_count_;
   MachineLoad machine_load_;
   TimePoint next_idle_sample_time_;
   bool has_spare_cores_ = false;

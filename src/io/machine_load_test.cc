@@ -35,6 +35,19 @@ TEST_F(MachineLoadTest, MeasuresIdleCoresSincePreviousCall) {
   EXPECT_EQ(load.measure_idle_cores(TimePoint(milliseconds(1040))), 0);
 }
 
+TEST_F(MachineLoadTest, MeasuresOnlySelectedCores) {
+  load.select_cores({1, 10});
+  EXPECT_EQ(load.measure_idle_cores(TimePoint()), 0);
+  write_file("stat",
+             "cpu  9 9 9 900 9 0\ncpu0 1 1 1 100 1 0\ncpu1 1 1 1 100 1 0\ncpu10 1 1 1 100 1 0\n"
+             "intr 1 2 3 4 5 6\n");
+  EXPECT_EQ(load.measure_idle_cores(TimePoint(milliseconds(1000))), 0);
+  write_file("stat",
+             "cpu  9 9 9 990 9 0\ncpu0 1 1 1 110 1 0\ncpu1 6 1 1 103 3 0\ncpu10 1 1 1 110 1 0\n"
+             "intr 1 2 3 4 5 6\n");
+  EXPECT_NEAR(load.measure_idle_cores(TimePoint(milliseconds(1100))), 1.5, 0.01);
+}
+
 TEST_F(MachineLoadTest, MissingOrInvalidFileCountsAsBusyMachine) {
   write_file("uptime", "100.00\n");
   EXPECT_EQ(load.read_runnable_thread_count(), std::numeric_limits<int>::max());
