@@ -99,6 +99,10 @@ class FakeServer {
   SimulatedProcess process;
   MapHistory map;
   absl::btree_map<ChunkIndex, FakeChunk> chunks;
+  /// Reads of this volume return the blocks of `origin_chunk`, in every chunk.
+  std::optional<VolumeId> origin_volume_id;
+  FakeChunk origin_chunk;
+  std::size_t origin_read_count = 0;
   Generation highest_generation = 0;
   LogPosition log_position = 0;
 
@@ -127,7 +131,7 @@ class FakeServer {
     if (epoch != map.get_epoch()) {
       responder.send_error(
           {epoch < map.get_epoch() ? ErrorCode::kStaleSenderEpoch : ErrorCode::kStaleServerEpoch});
-    } else if (generation < highest_generation) {
+    } else if (generation != 0 && generation < highest_generation) {
       responder.send_error({ErrorCode::kFenced});
     } else if (method_id == kWriteBlocks && write_error) {
       responder.send_error({*write_error});
@@ -145,7 +149,9 @@ class FakeServer {
     if (!admit_request(method_id, request.header.epoch, request.header.generation, responder)) {
       return;
     }
-    FakeChunk& chunk = chunks[request.header.key.chunk_index];
+    const bool is_origin = request.header.key.volume_id == origin_volume_id;
+    origin_read_count += is_origin && method_id == kReadBlocks ? 1 : 0;
+    FakeChunk& chunk = is_origin ? origin_chunk : chunks[request.header.key.chunk_index];
     ChunkFragment result;
     Duration delay =
         method_id == kReadVersions

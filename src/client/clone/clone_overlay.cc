@@ -1,5 +1,7 @@
 #include "client/clone/clone_overlay.h"
 
+#include <algorithm>
+
 #include "base/mutation.h"
 
 namespace kobalt {
@@ -35,26 +37,61 @@ void CloneOverlay::stop_using_origin() {
 }
 
 void CloneOverlay::read_clone_blocks(const ChunkRead& request, Callback<ChunkFragment> callback) {
-  // Once the volume is flattened the origin may be deleted, so a read that fails then starts over.
-  auto fill_absent_blocks =
-      [this, request, callback = std::move(callback)](Result<ChunkFragment> own_blocks) mutable {
-        if (!own_blocks) {
-          callback(std::move(own_blocks));
-          return;
-        }
-        origin_->fill_absent_blocks(request, std::move(*own_blocks),
-                                    lifetime_.guard([this, request, callback = std::move(callback)](
-                                                        Result<ChunkFragment> blocks) mutable {
-                                      blocks || uses_origin_
-                                          ? callback(std::move(blocks))
-                                          : read_blocks(request, std::move(callback));
-                                    }));
-      };
+  auto fill_absent_blocks = [this, request, prefetch = start_prefetch(request),
+                             callback =
+                                 std::move(callback)](Result<ChunkFragment> own_blocks) mutable {
+    if (!own_blocks) {
+      callback(std::move(own_blocks));
+      return;
+    }
+    // Once the volume is flattened the origin may be deleted, so a read that fails then starts
+    // over.
+    auto finish = lifetime_.guard(
+        [this, request, callback = std::move(callback)](Result<ChunkFragment> blocks) mutable {
+          blocks || uses_origin_ ? callback(std::move(blocks))
+                                 : read_blocks(request, std::move(callback));
+        });
+    if (!own_blocks->extents.empty()) {
+      record_own_blocks(request.chunk_index);
+      prefetch.reset();
+    }
+    if (!prefetch) {
+      origin_->fill_absent_blocks(request, std::move(*own_blocks), std::move(finish));
+    } else if (prefetch->result) {
+      finish(std::move(*prefetch->result));
+    } else {
+      prefetch->callback = std::move(finish);
+    }
+  };
   attachment_.get_router().read_blocks(request, std::move(fill_absent_blocks));
+}
+
+std::shared_ptr<CloneOverlay::Prefetch> CloneOverlay::start_prefetch(const ChunkRead& request) {
+  if (request.content != ReadContent::kData ||
+      (request.chunk_index < has_own_blocks_.size() && has_own_blocks_[request.chunk_index])) {
+    return nullptr;
+  }
+  auto prefetch = std::make_shared<Prefetch>();
+  origin_->fill_absent_blocks(request, {}, [prefetch](Result<ChunkFragment> blocks) {
+    if (prefetch->callback) {
+      prefetch->callback(std::move(blocks));
+    } else {
+      prefetch->result = std::move(blocks);
+    }
+  });
+  return prefetch;
+}
+
+void CloneOverlay::record_own_blocks(ChunkIndex chunk_index) {
+  has_own_blocks_.resize(std::max<std::size_t>(has_own_blocks_.size(), chunk_index + 1));
+  has_own_blocks_[chunk_index] = true;
 }
 
 void CloneOverlay::write_blocks(ChunkIndex chunk_index, BlockRange range, Buffer&& data,
                                 Callback<void>&& callback, WritePurpose purpose) {
+  if (uses_origin_) {
+    record_own_blocks(chunk_index);
+  }
   attachment_.get_router().write_blocks(chunk_index, range, std::move(data), purpose,
                                         std::move(callback));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -32,14 +33,26 @@ class CloneOverlay {
   void list_chunks(ChunkRange range, Callback<std::vector<ChunkIndex>> callback);
 
  private:
+  /// A read of the origin that runs beside the read of the clone's own blocks. It is used only if
+  /// the clone has none in the range. Whichever read ends first leaves its member for the other.
+  struct Prefetch {
+    std::optional<Result<ChunkFragment>> result;
+    Callback<ChunkFragment> callback;
+  };
+
   void release_origin_when_fenced();
   void read_clone_blocks(const ChunkRead& request, Callback<ChunkFragment> callback);
+  /// Returns null if the read may not need the origin.
+  std::shared_ptr<Prefetch> start_prefetch(const ChunkRead& request);
+  void record_own_blocks(ChunkIndex chunk_index);
 
   Attachment& attachment_;
   std::shared_ptr<Origin> origin_;
   std::shared_ptr<void> origin_reader_;
   Timer fence_check_timer_;
   bool uses_origin_;
+  /// By chunk index: whether this attachment has written or read a block of the clone's own.
+  std::vector<bool> has_own_blocks_;
   Lifetime lifetime_;
 };
 
