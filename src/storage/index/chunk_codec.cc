@@ -7,7 +7,7 @@
 namespace kobalt::storage {
 namespace {
 
-using Writer = ByteWriter<std::vector<std::byte>>;
+using Writer = SpanWriter;
 using HomeUnits = std::array<std::uint32_t, kStripeCount>;
 
 /// A version is encoded relative to a similar one, so that their common high bits take no space.
@@ -131,10 +131,31 @@ PagedLayers read_paged_layers(ByteReader& reader, Version base) {
   return layers;
 }
 
+/// Returns an upper bound of the packed size. A version has two varints, and an array one.
+std::size_t compute_max_packed_bytes(const Chunk& chunk) {
+  constexpr std::size_t kMaxVarintBytes = 10;
+  constexpr std::size_t kAttributeBytes = 8 * kMaxVarintBytes + sizeof(Digest) + sizeof(HomeUnits);
+  constexpr std::size_t kLayerBytes =
+      7 * kMaxVarintBytes + sizeof(PageTable) + sizeof(PresenceMask);
+  constexpr std::size_t kEntryBytes = 4 * kMaxVarintBytes + 2 * sizeof(std::uint32_t);
+  constexpr std::size_t kPagedLayersBytes = 6 * kMaxVarintBytes + sizeof(PresenceMask);
+  std::size_t size_bytes = kAttributeBytes;
+  for (const Layer& layer : chunk.layers) {
+    size_bytes += kLayerBytes + layer.overlay.size() * kEntryBytes;
+  }
+  if (chunk.paged_layers) {
+    size_bytes += kPagedLayersBytes + std::span(chunk.paged_layers->pages).size_bytes();
+  }
+  return size_bytes;
+}
+
 }  // namespace
 
 void pack_chunk(const Chunk& chunk, std::vector<std::byte>& bytes) {
-  Writer writer(bytes);
+  // Growing the vector for each field would take longer than the encoding.
+  const std::size_t start_bytes = bytes.size();
+  bytes.resize(start_bytes + compute_max_packed_bytes(chunk));
+  Writer writer{std::span(bytes).subspan(start_bytes)};
   const ChunkAttributes& attributes = chunk.attributes;
   writer.write_varint(attributes.partition_id);
   writer.write_varint((std::uint64_t{attributes.unknown_block_count} << kSlotCount) |
@@ -150,6 +171,7 @@ void pack_chunk(const Chunk& chunk, std::vector<std::byte>& bytes) {
   if (chunk.paged_layers) {
     write_paged_layers(writer, *chunk.paged_layers, attributes.highest_version);
   }
+  bytes.resize(start_bytes + writer.get_offset_bytes());
 }
 
 Chunk unpack_chunk(const ChunkKey& key, ByteSpan bytes) {
