@@ -76,6 +76,11 @@ class ClusterView {
   [[nodiscard]] std::uint64_t get_volume_revision(VolumeId volume_id) const {
     return generations_.get_volume_revision(volume_id);
   }
+  /// See GenerationTable.
+  [[nodiscard]] std::vector<proto::GenerationEntry> list_recent_deletions(
+      std::size_t max_bytes = std::numeric_limits<std::size_t>::max()) const {
+    return generations_.list_recent_deletions(max_bytes);
+  }
 
   Result<void> apply_update(const proto::ServerUpdate& update);
 

@@ -25,6 +25,12 @@ struct ChunkPage {
   std::optional<ChunkKey> next_key;
 };
 
+struct VolumeGarbage {
+  VolumeId volume_id = 0;
+  /// Unset for a deleted volume.
+  std::optional<LayerMap> layer_map;
+};
+
 struct CollectionProgress {
   /// The number of chunks that were folded or deleted.
   std::size_t chunk_count = 0;
@@ -200,6 +206,10 @@ class DiskStore {
   /// them, as delete_partitions does.
   virtual void collect_chunks(const ChunkKey& first_key, std::optional<LayerMap> layer_map,
                               Callback<CollectionProgress> callback) = 0;
+  /// Returns the volumes for which collect_chunks may have work. It reads only memory, and returns
+  /// a volume with many chunks without examining all of them.
+  virtual void select_collectable_volumes(std::vector<VolumeGarbage> volumes,
+                                          Callback<std::vector<VolumeId>> callback) = 0;
 
   /// Returns one summary per key, with digest 0 for a chunk that the store lacks.
   virtual void summarize_chunks(std::vector<ChunkKey> keys,

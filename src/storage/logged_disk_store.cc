@@ -178,6 +178,13 @@ class LoggedDiskStore final : public DiskStore {
     }
   }
 
+  void select_collectable_volumes(std::vector<VolumeGarbage> volumes,
+                                  Callback<std::vector<VolumeId>> callback) override {
+    if (check_writable(callback)) {
+      get_store().get_remover().select_collectable_volumes(std::move(volumes), std::move(callback));
+    }
+  }
+
   void summarize_chunks(std::vector<ChunkKey> keys,
                         Callback<std::vector<ChunkSummary>> callback) override {
     get_store().get_summary_reader().summarize_chunks(std::move(keys), std::move(callback));

@@ -457,6 +457,27 @@ TEST_F(DiskStoreTest, ShortDeletionOvertakesLongOne) {
   EXPECT_EQ(get_used_blocks(), 0);
 }
 
+TEST_F(DiskStoreTest, SelectsEveryVolumeThatMayHaveGarbage) {
+  for (ChunkIndex index = 0; index < 100; ++index) {
+    ASSERT_TRUE(write_blocks({1, index}, {0, 1}));
+  }
+  for (const VolumeId volume_id : {2, 3, 4}) {
+    ASSERT_TRUE(write_blocks({volume_id, 0}, {0, 1}));
+  }
+  current_layer_id = 1;
+  ASSERT_TRUE(write_blocks({1, 99}, {0, 1}));
+  ASSERT_TRUE(write_blocks({2, 7}, {0, 1}));
+  // The first write of volume 6 is still pending at the selection.
+  get_store().merge_fragment(0, {6, 0}, make_fragment({6, 0}, {0, 1}, 1), SpacePolicy::kKeepReserve,
+                             [](const Result<void>& result) { EXPECT_TRUE(result); });
+  const LayerMap layer_map{.rules = {{{1, 1}, 0}}};
+  const std::vector<VolumeGarbage> volumes{
+      {1, layer_map}, {2, layer_map}, {3, layer_map}, {4}, {5}, {6}, {7, layer_map}};
+  EXPECT_THAT(
+      call_store<std::vector<VolumeId>>(&DiskStore::select_collectable_volumes, volumes).value(),
+      ElementsAre(1, 2, 4, 6));
+}
+
 TEST_F(DiskStoreTest, RejectsRepeatedLayerInAdoption) {
   const Result<void> result = wait_for_result<void>([&](auto callback) {
     get_store().adopt_seal(0, kKey, {1, 1}, std::vector<ChunkFragment>(2), SpacePolicy::kUseReserve,

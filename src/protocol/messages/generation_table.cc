@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <limits>
+#include <queue>
+#include <ranges>
 
 #include "protocol/messages/layer_codec.h"
 
@@ -114,6 +116,42 @@ std::vector<proto::GenerationEntry> GenerationTable::list_tombstones() const {
     }
   }
   return tombstones;
+}
+
+std::vector<proto::GenerationEntry> GenerationTable::list_recent_deletions(
+    std::size_t max_bytes) const {
+  std::vector<proto::GenerationEntry> deletions;
+  std::size_t size_bytes = 0;
+  // A layer map can be older than its entry, so it waits here until no newer one can follow.
+  std::priority_queue<std::pair<std::uint64_t, VolumeId>> pending;
+  const auto add_deletions_after = [&](std::uint64_t min_revision) {
+    for (; !pending.empty() && pending.top().first > min_revision && size_bytes < max_bytes;
+         pending.pop()) {
+      const auto [revision, volume_id] = pending.top();
+      proto::GenerationEntry& deletion = deletions.emplace_back();
+      if (generations_.contains(volume_id)) {
+        deletion.set_volume_id(volume_id);
+        deletion.set_revision(revision);
+        *deletion.mutable_layer_map() = encode_layer_map(get_layer_map(volume_id));
+      } else {
+        deletion = encode_entry(volume_id, revision);
+      }
+      size_bytes += deletion.ByteSizeLong();
+    }
+  };
+  for (const auto& [revision, volume_id] : std::views::reverse(revision_index_)) {
+    add_deletions_after(revision);
+    if (revision + kRecentRevisionCount <= revision_ || size_bytes >= max_bytes) {
+      break;
+    }
+    if (const LayerMap& layer_map = get_layer_map(volume_id); !layer_map.rules.empty()) {
+      pending.emplace(layer_map.revision, volume_id);
+    } else if (!generations_.contains(volume_id)) {
+      pending.emplace(revision, volume_id);
+    }
+  }
+  add_deletions_after(0);
+  return deletions;
 }
 
 proto::GenerationEntry GenerationTable::encode_entry(VolumeId volume_id,

@@ -25,6 +25,7 @@ namespace kobalt {
 class GenerationTable {
  public:
   static constexpr int kDefaultPageSize = 4096;
+  static constexpr std::uint64_t kRecentRevisionCount = 4096;
   /// For servers of release 0.1.0, which do not ask for the rest.
   static constexpr int kWholeTable = std::numeric_limits<int>::max();
 
@@ -54,6 +55,11 @@ class GenerationTable {
   [[nodiscard]] proto::GenerationUpdate build_update(std::uint64_t known_revision,
                                                      int page_size = kWholeTable) const;
   [[nodiscard]] std::vector<proto::GenerationEntry> list_tombstones() const;
+  /// Returns the tombstones and the layer maps of the entries of the last kRecentRevisionCount
+  /// revisions, the newest first, until their encoded size reaches `max_bytes`. The result's entry
+  /// for a layer map has the revision of that map, and nothing else of the volume.
+  [[nodiscard]] std::vector<proto::GenerationEntry> list_recent_deletions(
+      std::size_t max_bytes) const;
 
   /// Fails with kConflict and no effect if the update's base revision is ahead of this table.
   Result<void> apply_update(const proto::GenerationUpdate& update);

@@ -107,6 +107,35 @@ TEST(GenerationTableTest, ListsOnlyNewDeletionsUpToTheLimit) {
   EXPECT_EQ(volume_ids.size(), 10);
 }
 
+TEST(GenerationTableTest, ListsRecentDeletionsByTheirOwnRevision) {
+  const auto make_folded_entry = [](VolumeId volume_id, std::uint64_t revision,
+                                    std::uint64_t map_revision) {
+    proto::GenerationEntry entry = make_entry(volume_id, revision, 1);
+    entry.mutable_layer_map()->set_revision(map_revision);
+    entry.mutable_layer_map()->add_rules()->set_last(1);
+    return entry;
+  };
+  const auto list_deletions = [](const GenerationTable& table, std::size_t max_bytes) {
+    std::vector<std::pair<VolumeId, std::uint64_t>> deletions;
+    for (const proto::GenerationEntry& entry : table.list_recent_deletions(max_bytes)) {
+      EXPECT_NE(entry.is_deleted(), entry.has_layer_map());
+      deletions.emplace_back(entry.volume_id(), entry.revision());
+    }
+    return deletions;
+  };
+  using testing::ElementsAre;
+  using testing::Pair;
+  GenerationTable table;
+  table.set_entry(make_tombstone(10, 2));
+  table.set_entry(make_folded_entry(20, 3, 3));
+  table.set_entry(make_entry(30, 4, 1));
+  table.set_entry(make_folded_entry(40, 5, 1));
+  EXPECT_THAT(list_deletions(table, 1000), ElementsAre(Pair(20, 3), Pair(10, 2), Pair(40, 1)));
+  EXPECT_THAT(list_deletions(table, 1), ElementsAre(Pair(20, 3)));
+  table.set_entry(make_entry(30, 2 + GenerationTable::kRecentRevisionCount, 2));
+  EXPECT_THAT(list_deletions(table, 1000), ElementsAre(Pair(20, 3), Pair(40, 1)));
+}
+
 TEST(GenerationTableTest, RefusesUpdateWithAGap) {
   GenerationTable source;
   source.set_entry(make_entry(1, 1, 1));

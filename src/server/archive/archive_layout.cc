@@ -49,32 +49,6 @@ proto::KnownState get_known_state(const ClusterView& view, const DiskList& open_
   return known;
 }
 
-std::vector<proto::GenerationEntry> list_recent_deletions(const ClusterView& view,
-                                                          std::uint64_t revision_count) {
-  const std::uint64_t revision = view.get_generation_revision();
-  const proto::ServerUpdate update =
-      view.build_update(view.get_epoch(), revision - std::min(revision, revision_count));
-  std::vector<proto::GenerationEntry> deletions;
-  for (const proto::GenerationEntry& entry : update.generations().entries()) {
-    if (entry.is_deleted()) {
-      deletions.push_back(entry);
-    } else if (!entry.layer_map().rules().empty()) {
-      proto::GenerationEntry& deletion = deletions.emplace_back();
-      deletion.set_volume_id(entry.volume_id());
-      deletion.set_revision(entry.layer_map().revision());
-      *deletion.mutable_layer_map() = entry.layer_map();
-    }
-  }
-  sort_deletions(deletions);
-  return deletions;
-}
-
-void sort_deletions(std::vector<proto::GenerationEntry>& deletions) {
-  std::ranges::sort(deletions, std::greater(), [](const proto::GenerationEntry& entry) {
-    return std::pair(entry.revision(), entry.volume_id());
-  });
-}
-
 proto::CommitReport build_commit_report(ServerId server_id, const ClusterView& view,
                                         const DiskList& open_disks) {
   proto::CommitReport report;

@@ -35,14 +35,6 @@ inline Disk& find_archive_disk(const DiskList& open_disks) {
 /// Returns the latest state of the monitors that the server has seen, also before a restart.
 proto::KnownState get_known_state(const ClusterView& view, const DiskList& open_disks);
 
-inline constexpr std::uint64_t kRecentRevisionCount = 4096;
-
-/// Returns the deletions and layer maps of the entries of the latest revisions, the newest first.
-std::vector<proto::GenerationEntry> list_recent_deletions(
-    const ClusterView& view, std::uint64_t revision_count = kRecentRevisionCount);
-/// Puts the newest first.
-void sort_deletions(std::vector<proto::GenerationEntry>& deletions);
-
 /// Leaves out the copy that is being received.
 proto::CommitReport build_commit_report(ServerId server_id, const ClusterView& view,
                                         const DiskList& open_disks);

@@ -30,7 +30,7 @@ proto::OfferArchiveRequest ArchiveUploader::build_offer(const DiskList& open_dis
   const proto::Registration registration = derive_registration(open_disks);
   offer.set_incarnation(registration.incarnation());
   *offer.mutable_disks() = registration.disks();
-  const std::vector<proto::GenerationEntry> deletions = list_recent_deletions(view_);
+  const std::vector<proto::GenerationEntry> deletions = view_.list_recent_deletions();
   offer.mutable_deletions()->Add(deletions.begin(), deletions.end());
   for (const Disk* disk : open_disks) {
     offer.mutable_deletions()->MergeFrom(disk->get_record().deletions());

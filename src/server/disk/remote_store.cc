@@ -144,6 +144,11 @@ class RemoteStore final : public DiskStore {
     submit_operation(&DiskStore::collect_chunks, std::move(callback), first_key,
                      std::move(layer_map));
   }
+  void select_collectable_volumes(std::vector<VolumeGarbage> volumes,
+                                  Callback<std::vector<VolumeId>> callback) override {
+    submit_operation(&DiskStore::select_collectable_volumes, std::move(callback),
+                     std::move(volumes));
+  }
   void summarize_chunks(std::vector<ChunkKey> keys,
                         Callback<std::vector<ChunkSummary>> callback) override {
     submit_operation(&DiskStore::summarize_chunks, std::move(callback), std::move(keys));

@@ -1,11 +1,9 @@
 #include "server/repair/garbage_collector.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 #include "base/mutation.h"
-#include "server/archive/archive_layout.h"
 
 namespace kobalt {
 namespace {
@@ -15,42 +13,22 @@ constexpr std::size_t kMaxSavedDeletionBytes = 2048;
 /// The costs, in blocks, of scanning for a batch and of folding or deleting one chunk.
 constexpr std::size_t kBatchCost = 4;
 constexpr std::size_t kChunkCost = 4;
+/// A selection costs about as much as the passes of this many volumes without garbage.
+constexpr std::size_t kMinSelectionVolumes = 4;
+constexpr std::size_t kMaxSelectionVolumes = 256;
+constexpr std::size_t kSelectionVolumesPerBlock = 16;
 
 }  // namespace
 
-void GarbageCollector::update_deletions() {
-  const ClusterView& view = context_.view;
-  const std::uint64_t revision = view.get_generation_revision();
-  std::uint64_t listed_revision = std::exchange(listed_revision_, revision);
-  // The tombstone of several volumes can be split without a change of its revision.
-  if (std::ranges::any_of(deletions_, &proto::GenerationEntry::preceding_count)) {
-    listed_revision = 0;
-  }
-  std::erase_if(deletions_, [&](const proto::GenerationEntry& entry) {
-    const std::uint64_t entry_revision = view.get_volume_revision(entry.volume_id());
-    return entry_revision > listed_revision || entry_revision + kRecentRevisionCount <= revision;
-  });
-  std::ranges::move(
-      list_recent_deletions(view, std::min(revision - listed_revision, kRecentRevisionCount)),
-      std::back_inserter(deletions_));
-  sort_deletions(deletions_);
-  std::size_t count = 0;
-  for (std::size_t size_bytes = 0; count < deletions_.size() && size_bytes < kMaxSavedDeletionBytes;
-       ++count) {
-    size_bytes += deletions_[count].ByteSizeLong();
-  }
-  deletions_.resize(count);
-  deletions_.shrink_to_fit();
-}
-
 void GarbageCollector::save_deletions() {
-  update_deletions();
+  const std::vector<proto::GenerationEntry> deletions =
+      context_.view.list_recent_deletions(kMaxSavedDeletionBytes);
   const auto are_equal = [](const auto& left, const auto& right) {
     return left.volume_id() == right.volume_id() && left.revision() == right.revision();
   };
   for (Disk* disk : context_.assignment.get_disks()) {
-    if (!std::ranges::equal(deletions_, disk->get_record().deletions(), are_equal)) {
-      disk->get_record().mutable_deletions()->Assign(deletions_.begin(), deletions_.end());
+    if (!std::ranges::equal(deletions, disk->get_record().deletions(), are_equal)) {
+      disk->get_record().mutable_deletions()->Assign(deletions.begin(), deletions.end());
       // An error closes the disk.
       disk->save_record([](const Result<void>& /*result*/) {});
     }
@@ -60,9 +38,7 @@ void GarbageCollector::save_deletions() {
 void GarbageCollector::collect_all_volumes() {
   save_deletions();
   for (const Disk* disk : context_.assignment.get_disks()) {
-    for (const VolumeId volume_id : disk->get_store().list_volumes()) {
-      collect_volume(*disk, volume_id);
-    }
+    request_collection(*disk, disk->get_store().list_volumes());
   }
 }
 
@@ -72,25 +48,62 @@ void GarbageCollector::collect_volumes(const std::vector<VolumeId>& volume_ids) 
   }
   save_deletions();
   for (const Disk* disk : context_.assignment.get_disks()) {
-    for (const VolumeId volume_id : volume_ids) {
-      collect_volume(*disk, volume_id);
-    }
+    request_collection(*disk, volume_ids);
   }
 }
 
-void GarbageCollector::collect_volume(const Disk& disk, VolumeId volume_id) {
-  if (!context_.view.is_deleted(volume_id) &&
-      context_.view.get_layer_map(volume_id).rules.empty()) {
+void GarbageCollector::request_collection(const Disk& disk, std::vector<VolumeId> volume_ids) {
+  std::erase_if(volume_ids, [&](VolumeId volume_id) {
+    return context_.view.get_layer_map(volume_id).rules.empty() &&
+           !context_.view.is_deleted(volume_id);
+  });
+  if (volume_ids.empty()) {
     return;
   }
   DiskQueue& queue = queues_[disk.get_index()];
-  const auto [pass, is_new] = queue.passes.try_emplace(volume_id);
-  pass->second.is_repeated = !is_new;
+  if (volume_ids.size() < kMinSelectionVolumes) {
+    queue.add_passes(volume_ids);
+  } else {
+    queue.candidate_ids.insert(volume_ids.begin(), volume_ids.end());
+  }
   if (queue.worker.expired()) {
     const Worker worker = std::make_shared<std::uint16_t>(disk.get_index());
     queue.worker = worker;
     schedule_batch(worker, 1);
   }
+}
+
+void GarbageCollector::DiskQueue::add_passes(const std::vector<VolumeId>& volume_ids) {
+  for (const VolumeId volume_id : volume_ids) {
+    const auto [pass, is_new] = passes.try_emplace(volume_id);
+    pass->second.is_repeated = !is_new;
+  }
+}
+
+std::optional<LayerMap> GarbageCollector::copy_layer_map(VolumeId volume_id) const {
+  return context_.view.is_deleted(volume_id)
+             ? std::nullopt
+             : std::optional(context_.view.get_layer_map(volume_id));
+}
+
+void GarbageCollector::select_candidates(const Worker& worker, DiskStore& store) {
+  absl::btree_set<VolumeId>& candidate_ids = queues_.at(*worker).candidate_ids;
+  std::vector<VolumeGarbage> volumes;
+  auto next = candidate_ids.begin();
+  for (; next != candidate_ids.end() && volumes.size() < kMaxSelectionVolumes; ++next) {
+    volumes.push_back({*next, copy_layer_map(*next)});
+  }
+  candidate_ids.erase(candidate_ids.begin(), next);
+  const std::size_t cost = kBatchCost + (volumes.size() / kSelectionVolumesPerBlock);
+  store.select_collectable_volumes(
+      std::move(volumes),
+      context_.lifetime.guard([this, worker, cost](const Result<std::vector<VolumeId>>& selected) {
+        // An error closes the disk.
+        if (selected) {
+          queues_.at(*worker).add_passes(*selected);
+        }
+        schedule_batch(worker, cost);
+      }));
 }
 
 void GarbageCollector::schedule_batch(const Worker& worker, std::size_t block_count) {
@@ -103,8 +116,12 @@ void GarbageCollector::start_batch(const Worker& worker) {
   const DiskList& disks = context_.assignment.get_disks();
   const auto disk = std::ranges::find(disks, *worker, &Disk::get_index);
   // The work is requested again when a disk returns.
-  if (disk == disks.end() || queue.passes.empty()) {
+  if (disk == disks.end() || (queue.passes.empty() && queue.candidate_ids.empty())) {
     queues_.erase(*worker);
+    return;
+  }
+  if (!queue.candidate_ids.empty()) {
+    select_candidates(worker, (*disk)->get_store());
     return;
   }
   auto pass = queue.passes.upper_bound(queue.last_volume_id);
@@ -112,9 +129,7 @@ void GarbageCollector::start_batch(const Worker& worker) {
   const VolumeId volume_id = queue.last_volume_id = pass->first;
   pass->second.is_repeated &= pass->second.next_chunk_index > 0;
   (*disk)->get_store().collect_chunks(
-      {volume_id, pass->second.next_chunk_index},
-      context_.view.is_deleted(volume_id) ? std::nullopt
-                                          : std::optional(context_.view.get_layer_map(volume_id)),
+      {volume_id, pass->second.next_chunk_index}, copy_layer_map(volume_id),
       context_.lifetime.guard(std::bind_front(&GarbageCollector::finish_batch, this, worker)));
 }
 

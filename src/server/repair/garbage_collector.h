@@ -1,9 +1,11 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "server/replica_context.h"
@@ -36,27 +38,30 @@ class GarbageCollector {
 
   /// The volumes of one disk take turns, with one batch at a time.
   struct DiskQueue {
+    /// Every server learns of every deleted snapshot, and most leave no garbage on this disk. So
+    /// one operation of the store selects, among many volumes, those that get a pass.
+    absl::btree_set<VolumeId> candidate_ids;
     absl::btree_map<VolumeId, Pass> passes;
     VolumeId last_volume_id = 0;
     /// Owned by the callback of the running batch, which a closed store may drop.
     std::weak_ptr<std::uint16_t> worker;
+
+    void add_passes(const std::vector<VolumeId>& volume_ids);
   };
   /// Holds the index of the disk.
   using Worker = std::shared_ptr<std::uint16_t>;
 
   void save_deletions();
-  /// Reads only the revisions since its last call, because every deleted snapshot causes one.
-  void update_deletions();
-  void collect_volume(const Disk& disk, VolumeId volume_id);
+  void request_collection(const Disk& disk, std::vector<VolumeId> volume_ids);
+  /// Returns nothing for a deleted volume.
+  [[nodiscard]] std::optional<LayerMap> copy_layer_map(VolumeId volume_id) const;
+  void select_candidates(const Worker& worker, DiskStore& store);
   void schedule_batch(const Worker& worker, std::size_t block_count);
   void start_batch(const Worker& worker);
   void finish_batch(const Worker& worker, const Result<CollectionProgress>& progress);
 
   const ReplicaContext& context_;
   CopyList listed_copies_;
-  /// The newest deletions as of `listed_revision_`, as many as a disk's record keeps.
-  std::vector<proto::GenerationEntry> deletions_;
-  std::uint64_t listed_revision_ = 0;
   /// By the index of the disk.
   std::map<std::uint16_t, DiskQueue> queues_;
 };

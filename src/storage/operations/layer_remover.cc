@@ -1,5 +1,7 @@
 #include "storage/operations/layer_remover.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/concurrent.h"
@@ -11,6 +13,7 @@ namespace {
 constexpr std::size_t kBatchChunks = 16;
 constexpr std::size_t kFoldBatchChunks = 8;
 constexpr std::size_t kMaxScannedChunks = 1024;
+constexpr std::size_t kMaxSelectionChunksPerVolume = 16;
 constexpr ResourceDemand kDeletionDemand{estimate_log_bytes(0) +
                                          kBlocksPerChunk * sizeof(BlockRun)};
 constexpr ResourceDemand kFoldDemand{estimate_log_bytes(kBlocksPerChunk)};
@@ -66,6 +69,45 @@ void LayerRemover::collect_chunks(const ChunkKey& first_key, std::optional<Layer
                                  [this, collect = std::move(collect)]() mutable {
                                    context_.pipeline.wait_for_all_changes(std::move(collect));
                                  });
+}
+
+void LayerRemover::select_collectable_volumes(std::vector<VolumeGarbage> volumes,
+                                              Callback<std::vector<VolumeId>> callback) {
+  absl::flat_hash_set<VolumeId> volume_ids(volumes.size());
+  for (const VolumeGarbage& volume : volumes) {
+    volume_ids.insert(volume.volume_id);
+  }
+  auto select = [this, volumes = std::move(volumes),
+                 callback = std::move(callback)](const Result<void>& result) mutable {
+    callback(result.map([&] {
+      std::vector<VolumeId> selected_ids;
+      for (const VolumeGarbage& volume : volumes) {
+        if (may_have_garbage(volume)) {
+          selected_ids.push_back(volume.volume_id);
+        }
+      }
+      return selected_ids;
+    }));
+  };
+  scheduler_.run_after_mutations(
+      [&](const ChunkKey& key) { return volume_ids.contains(key.volume_id); },
+      [this, select = std::move(select)]() mutable {
+        context_.pipeline.wait_for_all_changes(std::move(select));
+      });
+}
+
+bool LayerRemover::may_have_garbage(const VolumeGarbage& volume) const {
+  bool is_selected = false;
+  std::size_t scanned_count = 0;
+  context_.state.chunks.visit_chunks({volume.volume_id}, [&](const Chunk& chunk) {
+    if (chunk.attributes.key.volume_id != volume.volume_id) {
+      return false;
+    }
+    is_selected = ++scanned_count > kMaxSelectionChunksPerVolume || !volume.layer_map ||
+                  may_need_fold(chunk, *volume.layer_map);
+    return !is_selected;
+  });
+  return is_selected;
 }
 
 void LayerRemover::collect_batch(const ChunkKey& first_key,

@@ -24,6 +24,8 @@ class LayerRemover {
   void fold_chunk(const ChunkKey& key, LayerMap layer_map, Callback<void> callback);
   void collect_chunks(const ChunkKey& first_key, std::optional<LayerMap> layer_map,
                       Callback<CollectionProgress> callback);
+  void select_collectable_volumes(std::vector<VolumeGarbage> volumes,
+                                  Callback<std::vector<VolumeId>> callback);
 
  private:
   /// Returns some of the chunks that remain, or nothing at the end.
@@ -34,6 +36,7 @@ class LayerRemover {
     Callback<void> callback;
   };
 
+  [[nodiscard]] bool may_have_garbage(const VolumeGarbage& volume) const;
   /// A null `layer_map` stands for a deletion, also below.
   void collect_batch(const ChunkKey& first_key, const std::shared_ptr<const LayerMap>& layer_map,
                      Callback<CollectionProgress> callback);
