@@ -16,6 +16,11 @@ using namespace std::chrono_literals;
 
 /// How long a commit waits for all witnesses before the other voters are asked.
 constexpr Duration kWitnessTimeout = 50ms;
+/// The same if a witness lacks the previous commit: about what it costs to ask a voter, for each
+/// one above kMaxPromptVoterCount. Otherwise the load of one commit that went to all voters would
+/// make a witness late for the next, without end.
+constexpr Duration kCatchUpTimeoutPerVoter = 100us;
+constexpr int kMaxPromptVoterCount = 16;
 constexpr Duration kPollDuration = 1500ms;
 /// A server that has not polled for this long is not responsive.
 constexpr Duration kReportTimeout = 2 * kPollDuration;
@@ -49,20 +54,30 @@ void CommitQuorum::store_commit(const proto::StateChange& change, std::string_vi
                                 Task completion) {
   KOBALT_CHECK(!completion_ && change.is_empty_commit() != is_established_);
   KOBALT_CHECK(change.sequence() == recent_changes_.get_last_sequence() + 1);
-  asks_all_voters_ =
-      is_established_ && !absl::c_all_of(commits_.sets().witness_ids(), [this](ServerId server_id) {
-        return has_archived(server_id);
-      });
+  const Duration timeout = compute_witness_timeout();
+  asks_all_voters_ = timeout == Duration::zero();
   append_commit(commits_, change, {});
   recent_changes_.add_change(change.sequence(), bytes);
   is_started_ = true;
   completion_ = std::move(completion);
-  witness_timer_.start(kWitnessTimeout, [this] {
-    asks_all_voters_ = true;
-    send_orders();
-  });
+  if (!asks_all_voters_) {
+    witness_timer_.start(timeout, [this] {
+      asks_all_voters_ = true;
+      send_orders();
+    });
+  }
   send_orders();
   check_quorum();
+}
+
+Duration CommitQuorum::compute_witness_timeout() const {
+  const proto::CommitSets& sets = commits_.sets();
+  const auto is_current = [this](ServerId server_id) { return has_archived(server_id); };
+  if (!is_established_ || absl::c_all_of(sets.witness_ids(), is_current)) {
+    return kWitnessTimeout;
+  }
+  return std::min(kWitnessTimeout, kCatchUpTimeoutPerVoter *
+                                       std::max(sets.voter_ids_size() - kMaxPromptVoterCount, 0));
 }
 
 void CommitQuorum::wait_for_majority(Task completion) {

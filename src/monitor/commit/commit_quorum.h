@@ -76,6 +76,8 @@ class CommitQuorum {
     TimePoint demotion_end_time = TimePoint::min();
   };
 
+  /// Returns how long the next commit goes to the witnesses alone.
+  [[nodiscard]] Duration compute_witness_timeout() const;
   void send_order(ServerId server_id, Voter& voter);
   void send_orders();
   void check_quorum();
