@@ -19,6 +19,8 @@ constexpr std::size_t kActivationsPerStep = 5;
 constexpr Duration kActivationInterval = std::chrono::milliseconds(1);
 /// Bounds the leader's time for pushing grants, whatever the size of the cluster.
 constexpr Duration kPushIntervalPerServer = std::chrono::microseconds(100);
+/// No I/O waits for a ready snapshot's push. From 250 servers on, heartbeats are as frequent.
+constexpr Duration kSnapshotPushIntervalPerServer = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -32,8 +34,9 @@ UpdateDistributor::UpdateDistributor(const RpcContext& context, const ClusterSta
       activated_epoch_(staged_epoch_),
       timer_(context.loop),
       activation_timer_(context.loop),
-      pushed_grant_revision_(state.get_grant_revision()),
-      push_timer_(context.loop) {}
+      pushed_revision_(state.get_generation_revision()),
+      push_timer_(context.loop),
+      snapshot_push_timer_(context.loop) {}
 
 void UpdateDistributor::distribute_epoch() {
   if (std::exchange(committed_epoch_, state_.get_map().epoch) != state_.get_map().epoch) {
@@ -45,11 +48,13 @@ void UpdateDistributor::distribute_epoch() {
 
 // A restricted gateway's I/O waits for its grant and generation, so they do not wait for a round.
 void UpdateDistributor::push_grants() {
-  if (push_timer_.is_pending() || pushed_grant_revision_ == state_.get_grant_revision() ||
-      is_mutated("grant_skip_push")) {
+  const bool is_due =
+      state_.get_grant_revision() > pushed_revision_ ||
+      (state_.get_snapshot_revision() > pushed_revision_ && !snapshot_push_timer_.is_pending());
+  if (push_timer_.is_pending() || !is_due || is_mutated("grant_skip_push")) {
     return;
   }
-  pushed_grant_revision_ = state_.get_grant_revision();
+  pushed_revision_ = state_.get_generation_revision();
   const ClusterMap& map = state_.get_map();
   RequestCache cache;
   for (const auto& [server_id, entry] : map.servers) {
@@ -60,6 +65,8 @@ void UpdateDistributor::push_grants() {
     }
   }
   push_timer_.start(kPushIntervalPerServer * std::ssize(map.servers), [this] { push_grants(); });
+  snapshot_push_timer_.start(kSnapshotPushIntervalPerServer * std::ssize(map.servers),
+                             [this] { push_grants(); });
 }
 
 void UpdateDistributor::distribute_generations(Task completion) {

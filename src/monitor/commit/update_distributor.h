@@ -74,9 +74,11 @@ class UpdateDistributor {
   /// Pending from when a round is scheduled until it finishes.
   Timer timer_;
   Timer activation_timer_;
-  std::uint64_t pushed_grant_revision_;
+  std::uint64_t pushed_revision_;
   /// Pending for the minimum interval after a push.
   Timer push_timer_;
+  /// The same for a next push that would carry only ready snapshots.
+  Timer snapshot_push_timer_;
 };
 
 }  // namespace kobalt

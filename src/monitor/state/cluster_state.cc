@@ -280,9 +280,11 @@ void ClusterState::apply_volume(proto::VolumeRecord volume) {
     const GrantTable& grants = generations_.get_grants();
     // A server accepts only one generation beyond those that it knows.
     if (!volume.grants().empty() || grants.find_grants(volume.volume_id()) != nullptr ||
-        layer_id > grants.get_first_mutable_layer(volume.volume_id()) ||
         volume.generation() > std::max(generations_.get_generation(volume.volume_id()), 1U)) {
       grant_revision_ = std::max(grant_revision_, volume.revision());
+    }
+    if (layer_id > grants.get_first_mutable_layer(volume.volume_id())) {
+      snapshot_revision_ = std::max(snapshot_revision_, volume.revision());
     }
     generations_.set_entry(entry);
   }

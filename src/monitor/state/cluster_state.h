@@ -140,6 +140,8 @@ class ClusterState {
   [[nodiscard]] const auto& get_revocations() const { return revocations_; }
   /// Returns the last generation revision that the servers need in order to authorize requests.
   [[nodiscard]] std::uint64_t get_grant_revision() const { return grant_revision_; }
+  /// Returns the last generation revision that made a snapshot's layers immutable.
+  [[nodiscard]] std::uint64_t get_snapshot_revision() const { return snapshot_revision_; }
 
   /// Includes every server of the map, and the removed ones.
   [[nodiscard]] const auto& get_servers() const { return servers_; }
@@ -210,6 +212,7 @@ class ClusterState {
   absl::btree_map<std::string, proto::BackupRecord> backup_records_;
   absl::btree_map<std::uint64_t, proto::GatewayRevocation> revocations_;
   std::uint64_t grant_revision_ = 0;
+  std::uint64_t snapshot_revision_ = 0;
   proto::CommitHistory commits_;
   std::vector<VolumeId> changed_volume_ids_;
   absl::btree_map<ServerId, proto::ServerRecord> servers_;
