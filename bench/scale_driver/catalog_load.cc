@@ -98,18 +98,18 @@ void CatalogLoad::renew_leases(Gateway& gateway) {
 }
 
 void CatalogLoad::rotate_snapshots(const Json& arguments, Callback<Json> callback) {
-  const auto rotate_volume = [this, created = arguments.at("created").get<std::string>(),
-                              deleted = arguments.value("deleted", "")](
-                                 std::size_t index, Callback<void> task_callback) {
-    const std::string prefix = get_volume_name(index) + "@";
-    send_command(kCreateSnapshot, prefix + created,
-                 [this, prefix, deleted,
-                  finish = std::move(task_callback)](const Result<void>& result) mutable {
-                   result && !deleted.empty()
-                       ? send_command(kDeleteSnapshot, prefix + deleted, std::move(finish))
-                       : finish(result);
-                 });
-  };
+  const auto rotate_volume =
+      [this, created = arguments.at("created").get<std::deque<std::string>>(),
+       deleted = arguments.value("deleted", "")](std::size_t index, Callback<void> task_callback) {
+        const std::string prefix = get_volume_name(index) + "@";
+        create_snapshots(prefix, created,
+                         [this, prefix, deleted,
+                          finish = std::move(task_callback)](const Result<void>& result) mutable {
+                           result && !deleted.empty()
+                               ? send_command(kDeleteSnapshot, prefix + deleted, std::move(finish))
+                               : finish(result);
+                         });
+      };
   const std::size_t volume_count = arguments.at("volume_count");
   const Duration interval = Duration(std::chrono::seconds(arguments.value("seconds", 0))) /
                             std::max<std::int64_t>(1, static_cast<std::int64_t>(volume_count));
@@ -124,6 +124,22 @@ void CatalogLoad::rotate_snapshots(const Json& arguments, Callback<Json> callbac
   };
   run_tasks(volume_count, arguments.value("depth", kDepth), schedule_volume,
             make_empty_reply(std::move(callback)));
+}
+
+void CatalogLoad::create_snapshots(const std::string& prefix, std::deque<std::string> names,
+                                   Callback<void> callback) {
+  if (names.empty()) {
+    callback({});
+    return;
+  }
+  const std::string name = prefix + names.front();
+  names.pop_front();
+  send_command(kCreateSnapshot, name,
+               [this, prefix, names = std::move(names),
+                callback = std::move(callback)](const Result<void>& result) mutable {
+                 result ? create_snapshots(prefix, std::move(names), std::move(callback))
+                        : callback(result);
+               });
 }
 
 void CatalogLoad::send_command(Method<proto::SnapshotRequest, proto::VolumeInfo> method,

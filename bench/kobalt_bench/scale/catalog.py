@@ -38,13 +38,12 @@ def get_snapshot_name(night: int) -> str:
 
 def fill_catalog(driver: Driver, options: argparse.Namespace) -> None:
     driver.run_command("create_volumes", volume_count=options.volumes, size_bytes=20 * GIB)
-    for night in range(options.snapshots):
-        driver.run_command(
-            "rotate_snapshots",
-            volume_count=options.volumes,
-            created=get_snapshot_name(night),
-            depth=SETUP_DEPTH,
-        )
+    driver.run_command(
+        "rotate_snapshots",
+        volume_count=options.volumes,
+        created=[get_snapshot_name(night) for night in range(options.snapshots)],
+        depth=SETUP_DEPTH,
+    )
 
 
 def measure_idle_load(driver: Driver, leader_pid: int, report: Report) -> None:
@@ -65,7 +64,7 @@ def measure_rotation(
     driver.run_command(
         "rotate_snapshots",
         volume_count=options.volumes,
-        created=get_snapshot_name(options.snapshots),
+        created=[get_snapshot_name(options.snapshots)],
         deleted=get_snapshot_name(0),
     )
     # The rotation ends when the gateways have completed their snapshots.

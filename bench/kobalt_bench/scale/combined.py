@@ -13,7 +13,7 @@ from kobalt_bench.faults import create_network_namespace
 from kobalt_bench.figure import P99_LIMIT_MILLISECONDS
 from kobalt_bench.guest_fleet import add_driver_argument, start_fleet
 from kobalt_bench.guest_mix import WORKLOADS, build_jobs
-from kobalt_bench.process_usage import read_private_bytes, read_thread_cpu_seconds
+from kobalt_bench.process_usage import read_cpu_seconds, read_private_bytes, read_thread_cpu_seconds
 from kobalt_bench.scale import catalog, servers
 from kobalt_bench.scale.driver import Driver, start_driver
 from kobalt_bench.scale.report import Report
@@ -52,6 +52,8 @@ class Phase:
     # For each sample, the CPU time of the busiest monitor thread.
     thread_percents: list[float]
     statistics: JsonObject
+    # Of the servers that ran throughout the phase.
+    server_cpu_seconds: float
 
 
 def sample_threads(pids: Sequence[int], stop_event: threading.Event, percents: list[float]) -> None:
@@ -70,6 +72,7 @@ def run_phase(cluster: Cluster, driver: Driver, name: str, action: Callable[[], 
     percents: list[float] = []
     stop_event = threading.Event()
     sampler = threading.Thread(target=sample_threads, args=(pids, stop_event, percents))
+    initial_seconds = {pid: read_cpu_seconds(pid) for pid in cluster.get_server_pids().values()}
     driver.run_command("take_catalog_statistics")
     start_time = time.time()
     sampler.start()
@@ -79,12 +82,17 @@ def run_phase(cluster: Cluster, driver: Driver, name: str, action: Callable[[], 
         stop_event.set()
         sampler.join()
     statistics = driver.run_command("take_catalog_statistics")
-    return Phase(name, start_time, time.time(), percents, statistics)
+    end_time = time.time()
+    server_pids = initial_seconds.keys() & cluster.get_server_pids().values()
+    cpu_seconds = sum(read_cpu_seconds(pid) - initial_seconds[pid] for pid in server_pids)
+    return Phase(name, start_time, end_time, percents, statistics, cpu_seconds)
 
 
 def report_phase(phase: Phase, guest_seconds: Sequence[JsonObject], report: Report) -> None:
     percents = phase.thread_percents
-    report.add_figure(phase.name, phase.end_time - phase.start_time, "s")
+    seconds = phase.end_time - phase.start_time
+    report.add_figure(phase.name, seconds, "s")
+    report.add_figure("  servers' CPU", phase.server_cpu_seconds / seconds, "cores")
     report.add_figure("  busiest monitor thread", max(percents), "%", maximum=MAX_THREAD_PERCENT)
     report.add_figure("    mean", sum(percents) / len(percents), "%")
     for kind in ("command", "renewal"):
@@ -104,7 +112,7 @@ def run_phases(cluster: Cluster, driver: Driver, options: argparse.Namespace) ->
         "Rotation": lambda: driver.run_command(
             "rotate_snapshots",
             volume_count=options.volumes,
-            created=catalog.get_snapshot_name(options.snapshots),
+            created=[catalog.get_snapshot_name(options.snapshots)],
             deleted=catalog.get_snapshot_name(0),
             seconds=options.rotation_seconds,
         ),
