@@ -31,8 +31,8 @@ class CatalogLoad {
 
   void start_gateways(const Json& arguments, Callback<Json> callback);
   void renew_leases(Gateway& gateway);
-  /// For every volume, creates the snapshots "created" and deletes the snapshot "deleted", if given.
-  /// No volume starts before its share of "seconds" has elapsed.
+  /// For every volume, creates the snapshots "created" and deletes the snapshot "deleted", if
+  /// given. No volume starts before its share of "seconds" has elapsed.
   void rotate_snapshots(const Json& arguments, Callback<Json> callback);
   void create_snapshots(const std::string& prefix, std::deque<std::string> names,
                         Callback<void> callback);

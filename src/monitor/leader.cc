@@ -15,6 +15,7 @@
 #include "monitor/servers/reconfiguration.h"
 #include "monitor/servers/registration.h"
 #include "monitor/status/blocking_snapshots.h"
+#include "monitor/status/loss_advice.h"
 #include "monitor/status/scrub_status.h"
 #include "monitor/status/status_report.h"
 #include "monitor/upgrade/finalization.h"
@@ -321,6 +322,9 @@ proto::ClusterStatus Leader::get_status(std::uint64_t check_round) {
     start_check();
   }
   proto::ClusterStatus status = status_.build_status(check_round);
+  if (status.partitions().stalled() > 0) {
+    add_loss_advice(loss_acceptance_.preview_loss(), status);
+  }
   expiry_checks_.add_to_status(status);
   lost_changes_.add_to_status(status);
   row_confirmation_.add_to_status(status);

@@ -1,5 +1,7 @@
 """`accept-loss` with named partitions changes nothing else."""
 
+import re
+
 from dev_cluster import MIB, wait_until
 from disk_steps import count_formats, get_command_line, run_server
 
@@ -55,3 +57,25 @@ def test_disk_with_other_stalled_partitions_is_not_released(start_cluster, start
         cluster.wait_until_healthy()
         load.verify_volume()
         assert count_formats(cluster) == format_count
+
+
+def test_status_prints_the_command_for_two_lost_servers(start_cluster, start_load):
+    cluster = start_cluster(servers=6, disks=1, partitions=16)
+    load = start_load(cluster.create_and_attach_volume(32 * MIB))
+    load.stop_workers()
+    cluster.wait_until_healthy()
+    rows = cluster.query_json("map", "show")["partitions"]
+    lost_ids = sorted(rows[0][:2])
+    stalled_ids = [index for index, row in enumerate(rows) if set(lost_ids) <= set(row)]
+    cluster.kill_processes(*(f"server-{server_id}" for server_id in lost_ids))
+    cluster.wait_for_problem("0 of the partitions have no other copy")
+
+    status_text = cluster.run_kobalt("status").stdout
+    arguments = re.search("`kobalt (.*--confirm-data-loss)`", status_text)[1]
+    assert arguments == (
+        f"cluster accept-loss {' '.join(map(str, stalled_ids))} "
+        f"--give-up {lost_ids[0]},{lost_ids[1]} --confirm-data-loss"
+    )
+    cluster.run_kobalt(*arguments.split())
+    load.verify_volume()
+    assert "--give-up" not in cluster.run_kobalt("status").stdout

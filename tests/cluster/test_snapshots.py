@@ -114,6 +114,30 @@ def test_deletion_and_rollback_free_space(start_cluster, start_load):
     wait_for_used_bytes(cluster, lambda used: used < 4 * VOLUME_BYTES)
 
 
+def test_deletions_that_a_server_learns_at_once_free_space(start_cluster):
+    cluster = start_cluster(servers=3)
+    names = [f"disk-{index}" for index in range(8)]
+    loads = [VerifiedLoad(cluster.create_and_attach_volume(4 * MIB, name)) for name in names]
+    for index, (name, load) in enumerate(zip(names, loads, strict=True)):
+        load.fill_volume()
+        cluster.run_kobalt("snapshot", "create", f"{name}@old")
+        # The snapshots of the other volumes have no data of their own.
+        if index % 2 == 0:
+            load.fill_volume()
+    cluster.wait_until_healthy()
+    wait_for_used_bytes(cluster, lambda used: used >= 3 * 48 * MIB)
+    used_bytes = cluster.get_status()["used_bytes"]
+
+    cluster.pause_processes("server-3")
+    for name in names:
+        cluster.run_kobalt("snapshot", "delete", f"{name}@old")
+    cluster.resume_processes("server-3")
+    cluster.wait_until_healthy()
+    wait_for_used_bytes(cluster, lambda used: used < used_bytes - 3 * 15 * MIB)
+    for load in loads:
+        load.verify_volume()
+
+
 def test_clone_is_flattened_under_load(start_cluster):
     cluster = start_cluster()
     template = import_random_volume(cluster, "template")

@@ -138,6 +138,24 @@ ServerSet LossAcceptance::select_writable(const ServerSet& servers,
   return writable;
 }
 
+proto::AcceptLossReply LossAcceptance::preview_loss() const {
+  proto::AcceptLossReply reply;
+  if (!state_.is_enabled(Feature::kFinalLossAcceptance) || tracker_.count_starting_servers() > 0 ||
+      is_salvaging()) {
+    return reply;
+  }
+  const auto retaining_servers = list_retaining_servers(state_);
+  absl::btree_map<PartitionId, SalvagePlan> plans;
+  for (PartitionId id = 0; id < state_.get_map().rows.size(); ++id) {
+    if (has_lost_majority(id)) {
+      reply.add_partition_ids(id);
+      plans[id] = plan_salvage(state_, tracker_, id, retaining_servers[id]);
+    }
+  }
+  describe_plans(plans, reply);
+  return reply;
+}
+
 Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
     ChangeDraft& draft, std::uint64_t outage_token, const proto::AcceptLossRequest& request) {
   // A dry run fails too, because the irreversible override of the commit quorum follows it.

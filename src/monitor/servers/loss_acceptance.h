@@ -22,6 +22,9 @@ class LossAcceptance {
   /// On failure the draft is unchanged.
   Result<proto::AcceptLossReply> accept_loss(ChangeDraft& draft, std::uint64_t outage_token,
                                              const proto::AcceptLossRequest& request);
+  /// Returns the partitions, their counts and the unreadable servers of a dry run for all
+  /// partitions. Is empty if the request could not be confirmed now, or a salvage runs.
+  [[nodiscard]] proto::AcceptLossReply preview_loss() const;
 
   /// Ends the running step if all of its servers have carried it out. No row serves again unless
   /// `are_holders_fenced`. Returns whether that edited rows.
