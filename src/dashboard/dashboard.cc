@@ -1,10 +1,9 @@
 #include "dashboard/dashboard.h"
 
-#include <absl/strings/ascii.h>
-
 #include <deque>
 
 #include "dashboard/cluster_metrics.h"
+#include "dashboard/lookup_routes.h"
 #include "dashboard/page_assets.h"
 #include "dashboard/status_json.h"
 #include "metrics/metrics_writer.h"
@@ -47,23 +46,15 @@ Json build_history_sample(const proto::ClusterOverview& overview, TimePoint time
           {"remaining_partitions", status.rebuild().remaining_partitions()}};
 }
 
-Json convert_to_json(const proto::VolumeMatches& matches) {
-  Json volumes = Json::array();
-  for (const proto::VolumeMatches::Match& match : matches.matches()) {
-    const proto::VolumeInfo& info = match.info();
-    volumes.push_back(
-        {{"name", info.name()},
-         {"id", info.volume_id()},
-         {"size_bytes", info.size_bytes()},
-         {"holder", info.holder()},
-         {"standby", info.standby()},
-         {"snapshot_count", info.snapshot_count()},
-         {"origin", info.origins().empty() ? "" : info.origins(0).name()},
-         {"iops_limit", info.limits().iops()},
-         {"bandwidth_limit", info.limits().bytes_per_second()},
-         {"activity", match.has_activity() ? kobalt::convert_to_json(match.activity()) : Json()}});
+Json list_backup_policies(const proto::ClusterStatus& status) {
+  Json policies = Json::array();
+  for (const proto::BackupPolicyStatus& policy : status.backup_policies()) {
+    policies.push_back({{"name", policy.name()},
+                        {"volume_count", policy.volume_count()},
+                        {"overdue_volume_count", policy.overdue_volume_count()},
+                        {"max_age_seconds", policy.max_age_seconds()}});
   }
-  return {{"volumes", std::move(volumes)}, {"has_more", matches.has_more()}};
+  return policies;
 }
 
 }  // namespace
@@ -80,6 +71,8 @@ class Dashboard::Renderer {
       }
       documents.cluster_metrics = format_cluster_metrics(*overview);
       data["status"] = convert_to_json(overview->status());
+      data["stalled_volume_count"] = overview->status().stalled_volume_count();
+      data["backup_policies"] = list_backup_policies(overview->status());
       data["activity"] = convert_to_json(overview->activity());
       Json& servers = data["servers"] = Json::array();
       for (const proto::ServerStatus& server : overview->servers()) {
@@ -120,8 +113,7 @@ void Dashboard::add_routes(HttpServer& server) {
   }
   server.add_route("/status.json", "application/json",
                    [this](HttpServer::BodyCallback callback) { callback(documents_.page_data); });
-  server.add_query_route("/volumes.json", "application/json",
-                         std::bind_front(&Dashboard::search_volumes, this));
+  add_lookup_routes(server, monitors_, kPollTimeout);
   server.restrict_access([this](std::string_view path, std::string_view token) {
     return path == "/metrics" || accepts_token(token);
   });
@@ -140,19 +132,6 @@ bool Dashboard::accepts_token(std::string_view token) const {
   return tokens_ && (!tokens_->are_required() ||
                      std::ranges::count(tokens_->tokens(), compute_token_digest(token),
                                         &proto::TokenRecord::digest) > 0);
-}
-
-void Dashboard::search_volumes(std::string_view prefix, HttpServer::BodyCallback callback) {
-  proto::VolumeSearch search;
-  // No name has other characters, and a protocol buffer must hold valid UTF-8.
-  search.set_prefix(std::ranges::all_of(prefix, absl::ascii_isgraph) ? std::string(prefix) : "?");
-  monitors_.call_method(
-      kSearchVolumes, search, kPollTimeout,
-      [callback = std::move(callback)](const Result<proto::VolumeMatches>& matches) mutable {
-        const Json json =
-            matches ? convert_to_json(*matches) : Json{{"error", matches.error().message}};
-        callback(json.dump(-1, ' ', false, Json::error_handler_t::replace));
-      });
 }
 
 std::string Dashboard::format_metrics(bool is_leader) const {

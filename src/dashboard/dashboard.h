@@ -41,7 +41,6 @@ class Dashboard {
   void poll_leader();
   void poll_tokens();
   [[nodiscard]] bool accepts_token(std::string_view token) const;
-  void search_volumes(std::string_view prefix, HttpServer::BodyCallback callback);
   void render_documents(Result<proto::ClusterOverview> overview);
 
   EventLoop& loop_;

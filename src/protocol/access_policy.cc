@@ -132,7 +132,7 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kStoreMonitorSet.id, kAdmins},
     {kRemoveEtcdMember.id, kAdmins},
     {kCreateVolume.id, kAdmins},
-    {kGetVolume.id, kGateways},
+    {kGetVolume.id, kGateways | kMonitors},
     {kListVolumes.id, kGateways},
     {kDeleteVolume.id, kAdmins},
     {kAttachVolume.id, kGateways},

@@ -33,6 +33,11 @@ def select_texts(browser, selector):
     )
 
 
+def click_element(browser, selector):
+    """Finds and clicks in one step, because each poll replaces the elements."""
+    browser.execute_script("document.querySelector(arguments[0]).click()", selector)
+
+
 def wait_for_text(browser, selector, expected):
     wait_until(
         lambda: any(expected in text for text in select_texts(browser, selector)),

@@ -1,57 +1,93 @@
-// The views with their own address: #search/TEXT, #volume/NAME and #server/ID.
+// The views with their own address: #search/TEXT, #volume/NAME, #gateway/NAME and #server/ID.
 import { fetchDocument } from "./fetch.js";
 import {
-  createElement, createLink, createTableRows, createTerms, formatBytes, formatCount, formatLatency,
-  formatPercent, updateChildren,
+  createElement, createLink, createNote, createTable, createTerms, formatBytes, formatCount, formatLatency,
+  formatPercent, formatSeconds, updateChildren,
 } from "./format.js";
 import { describeState } from "./racks.js";
+import { createSearchView } from "./search.js";
+import { createWaitLinks, getLongestWait } from "./stall.js";
 
-const MAX_SERVER_MATCH_COUNT = 50;
+// A measurement asks every server.
+const USAGE_INTERVAL_MILLISECONDS = 20000;
 
-const createNote = (text) => createElement("p", { class: "note" }, text);
-const createTable = (headings, rows) => createElement("table", {}, ...createTableRows(headings, rows));
 const createList = (valuesByName) => createElement("dl", {}, ...createTerms(valuesByName));
 const createProblems = (texts) => createElement("ul", { class: "problems" }, ...texts.map((text) => createElement("li", {}, text)));
-const searchVolumes = (prefix) => fetchDocument(`volumes.json?${encodeURIComponent(prefix)}`);
 const listFindings = (findings, ...subjects) =>
   findings.filter(({ subject }) => subjects.includes(subject)).map(({ text }) => text);
 
-async function createSearchView(text, { servers }) {
-  const { failure, volumes = [], has_more } = await searchVolumes(text);
-  const matches = servers.filter(({ id, host, rack, site, address }) =>
-    String(id) === text || [host, rack, site, address].some((label) => label.includes(text)));
-  return [
-    failure && createNote(failure),
-    volumes.length > 0 && createTable(["Volume", "Holder", "Size"], volumes.map(({ name, holder, size_bytes }) =>
-      [createLink("volume", name, name), holder || "–", formatBytes(size_bytes)])),
-    matches.length > 0 && createTable(["Server", "Rack", "State"], matches.slice(0, MAX_SERVER_MATCH_COUNT).map((server) =>
-      [createLink("server", server.id, `${server.id} · ${server.host}`), server.rack || "–", describeState(server)])),
-    (has_more || matches.length > MAX_SERVER_MATCH_COUNT) && createNote("There are more matches; type more of the name."),
-    !failure && volumes.length + matches.length === 0 && createNote("No volume's name begins with this, and no server matches."),
-  ].filter(Boolean);
+let usage = null;
+
+// Returns a text node that the measurement fills later, because it takes seconds in a stall.
+function getUsageNode({ id, name }) {
+  if (usage?.id !== id) {
+    usage = { id, node: new Text("measuring"), time: -Infinity };
+  }
+  const { node } = usage;
+  if (performance.now() - usage.time > USAGE_INTERVAL_MILLISECONDS) {
+    usage.time = performance.now();
+    fetchDocument(`usage.json?${encodeURIComponent(name)}`).then(({ used_bytes }) => {
+      node.data = Number.isFinite(used_bytes) ? formatBytes(used_bytes) : "unknown";
+    });
+  }
+  return node;
 }
 
-async function createVolumeView(name, { findings }) {
-  const { failure, volumes } = await searchVolumes(name);
+const createBackupTable = (backups) => createTable(["Backup target", "Policy", "Latest", "State"],
+  backups.map(({ target, policy, age_seconds, is_overdue, error }) => [
+    target, policy || "–", age_seconds === null ? "none" : `${formatSeconds(age_seconds)} ago`,
+    [is_overdue && "overdue", error].filter(Boolean).join(": ") || (age_seconds === null ? "pending" : "ok"),
+  ]));
+
+async function createVolumeView(name, { servers, findings, waits: allWaits }) {
+  const { failure, volumes } = await fetchDocument(`volume.json?${encodeURIComponent(name)}`);
   const volume = volumes?.find((candidate) => candidate.name === name);
   if (!volume) {
     return [createNote(failure ?? "This volume does not exist.")];
   }
   const rates = volume.activity?.rates;
+  const waits = allWaits.filter((wait) => wait.volume === name);
+  const isHolderDown = findings.some(({ kind, subject }) => kind === "gateway_down" && subject === `gateway ${volume.holder}`);
+  const idleText = waits.length > 0 ? "none complete" : isHolderDown ? "unknown" : "idle";
+  // Every volume is spread over all partitions.
+  const sites = new Set(servers.filter(({ site, partition_count }) => site && partition_count > 0).map(({ site }) => site));
   return [
     createProblems(listFindings(findings, `volume ${name}`, `gateway ${volume.holder}`)),
     createList({
+      ...(waits.length > 0 && { "I/O": `waiting for ${formatSeconds(getLongestWait(waits))}` }),
       Size: formatBytes(volume.size_bytes),
-      Holder: volume.holder || "detached",
+      "Used, with snapshots": getUsageNode(volume),
+      Holder: volume.holder ? createLink("gateway", volume.holder, volume.holder) : "detached",
+      ...(sites.size > 0 && { Sites: [...sites].sort().join(", ") }),
       ...(volume.standby && { "Migrating to": volume.standby }),
       ...(volume.origin && { "Clone of": volume.origin }),
       Snapshots: formatCount(volume.snapshot_count),
       "IOPS limit": volume.iops_limit ? formatCount(volume.iops_limit) : "none",
       "Bandwidth limit": volume.bandwidth_limit ? `${formatBytes(volume.bandwidth_limit)}/s` : "none",
-      Reads: rates ? `${formatCount(rates.read_iops)}/s, ${formatBytes(rates.read_bytes_per_second)}/s` : "idle",
-      Writes: rates ? `${formatCount(rates.write_iops)}/s, ${formatBytes(rates.written_bytes_per_second)}/s` : "idle",
+      Reads: rates ? `${formatCount(rates.read_iops)}/s, ${formatBytes(rates.read_bytes_per_second)}/s` : idleText,
+      Writes: rates ? `${formatCount(rates.write_iops)}/s, ${formatBytes(rates.written_bytes_per_second)}/s` : idleText,
       "Mean latency": formatLatency(volume.activity?.mean_latency_nanoseconds),
       "Of that, in its rate limit": formatLatency(volume.activity?.mean_limit_delay_nanoseconds),
+      ...(volume.backups.length === 0 && { Backups: "none" }),
+    }),
+    volume.backups.length > 0 && createBackupTable(volume.backups),
+  ];
+}
+
+async function createGatewayView(name, { findings, waits: allWaits }) {
+  const { failure, gateways } = await fetchDocument("gateways.json");
+  const gateway = gateways?.find((candidate) => candidate.name === name);
+  if (!gateway) {
+    return [createNote(failure ?? "No gateway has this name. A program that links libkobalt also holds volumes, but is not listed.")];
+  }
+  const waits = allWaits.filter(({ holder }) => holder === name);
+  return [
+    createProblems(listFindings(findings, `gateway ${name}`)),
+    createList({
+      State: gateway.is_up ? "up" : "down",
+      Version: gateway.version || "–",
+      Volumes: formatCount(gateway.volume_count),
+      "Waiting volumes": waits.length > 0 ? createElement("span", { class: "links" }, ...createWaitLinks(waits)) : "none",
     }),
   ];
 }
@@ -83,10 +119,12 @@ function createServerView(id, { servers, findings }) {
 const VIEWS = new Map([
   ["search", ["Search for", createSearchView]],
   ["volume", ["Volume", createVolumeView]],
+  ["gateway", ["Gateway", createGatewayView]],
   ["server", ["Server", createServerView]],
 ]);
 
-export async function renderDetail(cluster) {
+// `cluster` is null until the first status has arrived.
+export async function renderDetail(cluster, failure) {
   const { hash } = location;
   const [, kind, encodedKey] = hash.match(/^#(\w+)\/(.+)/) ?? [];
   document.getElementById("detail").hidden = !VIEWS.has(kind);
@@ -95,9 +133,9 @@ export async function renderDetail(cluster) {
   }
   const [title, createView] = VIEWS.get(kind);
   const key = new URLSearchParams(`key=${encodedKey}`).get("key");
-  const children = await createView(key, cluster);
+  const children = cluster ? await createView(key, cluster) : [createNote(failure ?? "Waiting for the status.")];
   if (location.hash === hash) {
     document.getElementById("detail-title").textContent = `${title} ${key}`;
-    updateChildren(document.getElementById("detail-body"), children);
+    updateChildren(document.getElementById("detail-body"), children.filter(Boolean));
   }
 }

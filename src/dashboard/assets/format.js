@@ -9,6 +9,7 @@ function formatScaled(value, base, units) {
 }
 
 export const formatCount = (count) => count.toLocaleString("en");
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatShortCount = (count) => formatScaled(count, 1000, ["", "k", "M", "G"]);
 export const formatPercent = (fraction) => `${Math.floor(fraction * 100)}%`;
 export const formatBytes = (bytes) =>
@@ -20,7 +21,10 @@ export function formatSeconds(seconds) {
   if (seconds < 120) {
     return `${Math.round(seconds)} s`;
   }
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+  if (seconds < 7200) {
+    return `${Math.round(seconds / 60)} min`;
+  }
+  return seconds < 172800 ? `${(seconds / 3600).toFixed(1)} h` : `${Math.round(seconds / 86400)} days`;
 }
 
 function fillElement(element, attributes, children) {
@@ -41,6 +45,9 @@ export const createLegendEntry = (className, text) =>
 export const createLink = (kind, key, ...children) =>
   createElement("a", { href: `#${kind}/${encodeURIComponent(key)}` }, ...children);
 
+export const createNote = (text) => createElement("p", { class: "note" }, text);
+export const createServerLink = ({ id, host }) => createLink("server", id, `${id} · ${host}`);
+
 export const createTerms = (valuesByName) => Object.entries(valuesByName).flatMap(([name, value]) =>
   [createElement("dt", {}, name), createElement("dd", {}, value)]);
 
@@ -50,6 +57,8 @@ export const createTableRows = (headings, rows) => [
   ...rows.map((cells) =>
     createElement("tr", {}, ...cells.map((cell, index) => createElement("td", { "data-label": headings[index] }, cell)))),
 ];
+
+export const createTable = (headings, rows) => createElement("table", {}, ...createTableRows(headings, rows));
 
 // Like replaceChildren, but the keyboard focus stays on the same link.
 export function updateChildren(container, children) {

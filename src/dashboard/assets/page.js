@@ -4,10 +4,11 @@ import { createCharts } from "./charts.js";
 import { renderDetail } from "./details.js";
 import { fetchDocument } from "./fetch.js";
 import {
-  createElement, createLink, createTableRows, createTerms, formatBytes, formatCount, formatLatency,
-  formatPercent, formatSeconds, updateChildren,
+  createElement, createLink, createServerLink, createTableRows, createTerms, formatBytes, formatCount,
+  formatLatency, formatPercent, formatSeconds, updateChildren,
 } from "./format.js";
-import { renderRacks } from "./racks.js";
+import { renderRacks, sumDisks } from "./racks.js";
+import { renderStall } from "./stall.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
 // Longer than the polls of the monitor and of the page together.
@@ -21,8 +22,8 @@ const HEALTH_TEXTS = {
 };
 
 const getElement = (id) => document.getElementById(id);
-let servers = [];
-let findings = [];
+// The servers, findings and waits of the last status.
+let cluster = null;
 // The monitor's time of the last status, and when it first arrived here.
 let lastUpdate = null;
 let lastFailure = null;
@@ -39,14 +40,22 @@ function renderAge() {
   }
 }
 
-function renderHealth(health, problems) {
+function renderHealth(health, problemItems) {
   const [name, verdict] = HEALTH_TEXTS[health];
   document.title = `${name} · Kobalt`;
   document.querySelector("main").classList.toggle("stale", health === "unknown");
   getElement("health").className = health;
   getElement("health").textContent = name;
   getElement("verdict").textContent = verdict;
-  getElement("problems").replaceChildren(...problems.map((text) => createElement("li", {}, text)));
+  getElement("problems").replaceChildren(...problemItems);
+}
+
+// Each remedy stands below the first problem of its kind.
+function createProblemItems({ problems, findings, stalled_partitions }) {
+  const remediesByText = new Map([...Map.groupBy(findings, ({ kind }) => kind).values()].map(([{ text, remedy }]) => [text, remedy]));
+  const texts = [...problems, ...stalled_partitions.map(({ partition, reason }) => `partition ${partition}: ${reason}`)];
+  return texts.map((text) => createElement("li", {}, text,
+    remediesByText.has(text) ? createElement("span", { class: "note" }, remediesByText.get(text).replaceAll("`", "")) : ""));
 }
 
 function renderRebuild(rebuild) {
@@ -70,29 +79,52 @@ function renderTotals(status) {
   getElement("origin").textContent = `epoch ${status.epoch} · leader ${status.leader}`;
 }
 
-function renderTable(id, headings, rows) {
-  updateChildren(getElement(id), createTableRows(headings, rows.length > 0 ? rows.slice(0, TABLE_ROW_COUNT) : [["No I/O"]]));
+function renderTable(id, headings, rows, emptyText) {
+  getElement(id).parentElement.hidden = rows.length === 0 && !emptyText;
+  updateChildren(getElement(id), createTableRows(headings, rows.length > 0 ? rows : [[emptyText]]));
+}
+
+function renderSites() {
+  const sites = [...Map.groupBy(cluster.servers.filter(({ site }) => site), ({ site }) => site)];
+  sites.sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }));
+  renderTable("sites", ["Site", "Servers up", "Replicas", "Raw space used"], sites.map(([site, members]) => {
+    const upMembers = members.filter(({ is_up }) => is_up);
+    const formatSpace = (key) => formatBytes(upMembers.reduce((sum, server) => sum + sumDisks(server, key), 0));
+    return [
+      createLink("search", `site ${site}`, site), `${formatCount(upMembers.length)} of ${formatCount(members.length)}`,
+      formatCount(members.reduce((sum, { partition_count }) => sum + partition_count, 0)),
+      upMembers.length > 0 ? `${formatSpace("used_bytes")} of ${formatSpace("capacity_bytes")}` : "–",
+    ];
+  }));
+}
+
+function renderBackups(policies) {
+  renderTable("backups", ["Policy", "Volumes", "Overdue", "Highest age"],
+    policies.map(({ name, volume_count, overdue_volume_count, max_age_seconds }) =>
+      [name, formatCount(volume_count), formatCount(overdue_volume_count), formatSeconds(max_age_seconds)]));
 }
 
 function renderActivity(activity) {
+  const { servers, waits } = cluster;
+  const emptyText = waits.length > 0 ? "No I/O completes" : "No I/O";
   renderTable("volumes", ["Volume", "Holder", "IOPS", "Bandwidth", "Mean latency"],
-    activity.volumes.map(({ name, holder, rates, mean_latency_nanoseconds }) => [
+    activity.volumes.slice(0, TABLE_ROW_COUNT).map(({ name, holder, rates, mean_latency_nanoseconds }) => [
       createLink("volume", name, name), holder, formatCount(rates.read_iops + rates.write_iops),
       `${formatBytes(rates.read_bytes_per_second + rates.written_bytes_per_second)}/s`,
       formatLatency(mean_latency_nanoseconds),
-    ]));
+    ]), emptyText);
   const serversById = new Map(servers.map((server) => [server.id, server]));
   renderTable("slow-servers", ["Server", "Rack", "IOPS", "p99", "Round trip"],
-    activity.servers.filter(({ id }) => serversById.has(id)).map((entry) => [
-      createLink("server", entry.id, `${entry.id} · ${serversById.get(entry.id).host}`), serversById.get(entry.id).rack || "–",
+    activity.servers.filter(({ id }) => serversById.has(id)).slice(0, TABLE_ROW_COUNT).map((entry) => [
+      createServerLink(serversById.get(entry.id)), serversById.get(entry.id).rack || "–",
       formatCount(entry.iops), formatLatency(entry.latency.p99_nanoseconds),
       formatLatency(entry.mean_round_trip_nanoseconds),
-    ]));
+    ]), emptyText);
 }
 
-const renderServers = () => renderRacks(servers, document.querySelector("#modes :checked").value);
+const renderServers = () => renderRacks(cluster?.servers ?? [], document.querySelector("#modes :checked").value);
 
-function renderPage({ failure, history, time_milliseconds, status, activity, servers: reportedServers }) {
+function renderPage({ failure, history, time_milliseconds, status, activity, servers: reportedServers, backup_policies, stalled_volume_count }) {
   if (history) {
     getElement("charts").replaceChildren(...createCharts(history, time_milliseconds));
   }
@@ -104,21 +136,21 @@ function renderPage({ failure, history, time_milliseconds, status, activity, ser
     lastUpdate = { time_milliseconds, arrivalTime: Date.now() };
   }
   renderRebuild(status.rebuild);
-  findings = status.findings;
-  const findingsBySubject = Map.groupBy(findings, ({ subject }) => subject);
+  const findingsBySubject = Map.groupBy(status.findings, ({ subject }) => subject);
   const activityById = new Map(activity.servers.map((entry) => [entry.id, entry]));
-  servers = reportedServers.map((server) => ({
-    ...server,
-    activity: activityById.get(server.id),
-    problems: [...server.problems, ...(findingsBySubject.get(`server ${server.id}`) ?? []).map(({ text }) => text)],
-  }));
-  renderHealth(status.health, [
-    ...status.problems,
-    ...status.stalled_partitions.map(({ partition, reason }) => `partition ${partition}: ${reason}`),
-  ]);
+  const servers = reportedServers.map((server) => {
+    const prefix = `server ${server.id}: `;
+    const texts = (findingsBySubject.get(`server ${server.id}`) ?? []).map(({ text }) => text.replace(prefix, ""));
+    return { ...server, activity: activityById.get(server.id), problems: [...new Set([...server.problems, ...texts])] };
+  });
+  cluster = { servers, findings: status.findings, waits: status.waiting_requests };
+  renderStall(status, stalled_volume_count);
+  renderHealth(status.health, createProblemItems(status));
   renderTotals(status);
   renderServers();
   renderActivity(activity);
+  renderSites();
+  renderBackups(backup_policies);
 }
 
 async function refreshPage() {
@@ -126,7 +158,7 @@ async function refreshPage() {
   setTimeout(refreshPage, POLL_INTERVAL_MILLISECONDS);
   renderPage(data);
   renderAge();
-  renderDetail({ servers, findings });
+  renderDetail(cluster, lastFailure);
 }
 
 getElement("modes").addEventListener("change", renderServers);
@@ -135,7 +167,7 @@ getElement("search").addEventListener("submit", (event) => {
   location.hash = `search/${encodeURIComponent(event.target.elements.text.value.trim())}`;
 });
 addEventListener("hashchange", async () => {
-  await renderDetail({ servers, findings });
+  await renderDetail(cluster, lastFailure);
   getElement("detail").focus();
 });
 setInterval(renderAge, 1000);

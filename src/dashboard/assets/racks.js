@@ -7,7 +7,7 @@ import {
 // More servers than this are drawn as squares without text.
 const MAX_LABELED_SERVER_COUNT = 36;
 
-const sumDisks = (server, key) => server.disks.reduce((sum, disk) => sum + disk[key], 0);
+export const sumDisks = (server, key) => server.disks.reduce((sum, disk) => sum + disk[key], 0);
 const getUsedFraction = (server) => sumDisks(server, "used_bytes") / (sumDisks(server, "capacity_bytes") || 1);
 const getLatency = ({ activity }) =>
   activity ? Math.max(activity.latency.p99_nanoseconds, activity.mean_round_trip_nanoseconds) : 0;

@@ -106,6 +106,14 @@ Result<proto::BackupReply> query_backups(const ChangeDraft& draft, const BackupS
   return reply;
 }
 
+google::protobuf::RepeatedPtrField<proto::VolumeBackupStatus> list_volume_backups(
+    const ChangeDraft& draft, const proto::VolumeRecord& volume, std::uint64_t now) {
+  proto::BackupReply reply;
+  reply.set_current_time(now);
+  add_volume_status(volume, read_backup_catalog(draft), reply);
+  return reply.volumes();
+}
+
 void add_backup_status(const ClusterState& state, const BackupScheduler& scheduler,
                        std::uint64_t now, proto::ClusterStatus& status) {
   std::vector<proto::Finding> findings;

@@ -132,6 +132,10 @@ proto::ClusterStatus StatusService::build_status(std::uint64_t check_round) {
     const proto::RebuildProgress& saved = sources_.state.get_rebuild_progress();
     shown.set_copied_bytes(std::min(shown.copied_bytes(), saved.copied_bytes()));
     shown.set_done_fraction(std::min(shown.done_fraction(), saved.done_fraction()));
+    // The work cannot finish before an operator ends the outage.
+    if (status.partitions().stalled() > 0 || !sources_.quorum.get_outage().empty()) {
+      shown.set_remaining_seconds(0);
+    }
   }
   if (std::ranges::any_of(sources_.state.get_map().servers, [this](const auto& server) {
         return server.second.weight > 0 && links_.awaits_verification(server.first);
