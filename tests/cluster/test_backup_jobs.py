@@ -43,6 +43,10 @@ def test_queued_job_outlasts_a_restart_of_the_cluster(target):
     assert cluster.query_json("backup", "cancel", cancelled_id)["state"] == "failed"
     assert get_json_error(cluster, "backup", "target", "remove", TARGET)["code"] == "in_use"
     wait_until(lambda: "no_backup_worker" in list_finding_kinds(cluster), "status has a finding")
+    wait_until(
+        lambda: cluster.query_json("log", "--action", "finding.no_backup_worker"),
+        "the log has the finding",
+    )
 
     cluster.stop_cluster()
     cluster.start_processes()

@@ -34,7 +34,7 @@ void EventRecorder::advance_time() {
 void EventRecorder::update_conditions() {
   next_update_time_ = sources_.tracker.get_running_time() + kUpdateInterval;
   for (proto::AuditEntry& event :
-       conditions_.update_conditions(sources_.status.build_status(0), make_cluster_author())) {
+       conditions_.update_conditions(sources_.get_status(), make_cluster_author())) {
     record_event(std::move(event));
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "monitor/audit/condition_tracker.h"
@@ -18,13 +19,15 @@ class EventRecorder {
     const ServerTracker& tracker;
     StatusService& status;
     const MonitorOptions& options;
+    /// Returns the status that operators see, which has more findings than that of `status`.
+    std::function<proto::ClusterStatus()> get_status;
   };
 
   /// See ConditionTracker for `term_id`.
-  EventRecorder(const Sources& sources, TransactionPipeline& pipeline, std::uint64_t term_id)
-      : sources_(sources),
+  EventRecorder(Sources sources, TransactionPipeline& pipeline, std::uint64_t term_id)
+      : sources_(std::move(sources)),
         pipeline_(pipeline),
-        conditions_(sources.state, sources.tracker, term_id) {}
+        conditions_(sources_.state, sources_.tracker, term_id) {}
 
   /// Returns the author of what the leader decides by itself.
   [[nodiscard]] AuditAuthor make_cluster_author() const;
