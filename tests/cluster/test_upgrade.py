@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -405,3 +406,23 @@ def test_upgraded_cluster_is_encrypted_under_load_after_the_finalization(
     load.finish_and_verify()
     assert list_revealing_disks(cluster) == []
     check_marked_volume(cluster)
+
+
+def test_status_crosses_releases_in_both_directions(start_previous_cluster, previous):
+    cluster = start_previous_cluster(servers=4)
+    cluster.create_and_attach_volume(MIB)
+    cluster.kill_processes("gateway-1", "server-4")
+
+    def get_findings(program):
+        status = json.loads(run_as(program, cluster, "status", "--json").stdout)
+        findings = {finding["kind"]: finding for finding in status["findings"]}
+        has_outage = any("server 4 is down" in text for text in status["problems"])
+        return findings if has_outage and "gateway_down" in findings else None
+
+    findings = wait_until(lambda: get_findings(CURRENT), "the previous leader names both")
+    assert findings["gateway_down"]["severity"] == "notice"
+    assert "Start the gateway" in findings["gateway_down"]["remedy"]
+
+    restart_as(CURRENT, cluster, "monitor-1")
+    findings = wait_until(lambda: get_findings(previous), "the current leader names both")
+    assert findings["server_down"]["subject"] == "server 4"
