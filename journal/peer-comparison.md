@@ -9,7 +9,7 @@ bench/compare --systems kobalt vitastor --vitastor PREFIX mon/mon-main.js --tmpf
 ```
 
 - The peer was 3.2.3, built without RDMA, with the newest available json11 and cpp-btree, and its file I/O inline on tmpfs.
-- **Kobalt ran through NBD**, because libblkio was not available. Earlier comparisons used vhost-user-blk, whose client side is cheaper.
+- **Kobalt ran through NBD**, because libblkio was not available. Earlier comparisons used vhost-user-blk, whose client side is [cheaper](small-io-cost.md#where-the-time-goes).
 - Both systems could use all 32 cores. The gateway's changes to its threads were not yet included.
 
 | Times Vitastor | tmpfs | Goal | Disk | Goal |
