@@ -31,9 +31,9 @@ A recovering server keeps its connections for 60 s, since most sources are still
 A disk was slow after one late operation every five seconds. It now needs 8 s more with evidence than without. None of these runs moved a
 partition or named a disk, with or without that change, so only the scenario `keep_occasionally_slow_disk` shows it.
 
-Dead monitors look like starved ones, so they lengthen the interval 51 times. That is nothing on idle cores, but by computation a
-server among 400 whose timers are 0.3 ms late then needs about two minutes for its comparisons. Merges that guests wait for are not paced.
-Ignoring a long silence was not tried: the monitors were silent for minutes in the collapse too.
+Dead monitors looked like starved ones, so they lengthened the interval 51 times: from 20 ms to 1 s in the pacer's test, with 1,000 servers whose timers are
+0.3 ms late. Ignoring a long silence would not do, because the monitors were silent for minutes in the collapse too. A silence of a second or more is now
+ignored while a fifth of the server's cores, or six, are idle. The mass restart was not run again with that rule.
 
 ## Wrong guesses
 

@@ -1,7 +1,6 @@
 #include "io/loop_pool.h"
 
 #include <pthread.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <utility>
@@ -16,10 +15,6 @@ using Seconds = std::chrono::duration<double>;
 
 /// The kernel reports idle time in steps of 10 ms.
 constexpr Duration kIdleSampleInterval = std::chrono::milliseconds(40);
-/// The kernel queues threads on busy cores well before the last core is in use. So a process has
-/// spare cores if this share of its cores is idle, or this number.
-constexpr double kSpareCoreShare = 0.2;
-constexpr double kSpareCoreCount = 6;
 
 }  // namespace
 
@@ -83,13 +78,8 @@ Result<std::unique_ptr<LoopPool>> LoopPool::create(std::size_t max_thread_count,
 
 LoopPool::LoopPool(std::size_t max_thread_count, bool should_pin_threads)
     : should_pin_threads_(should_pin_threads),
-      allowed_core_count_(count_allowed_cores()),
-      placement_(max_thread_count) {
-  // The machine's load says little about the cores of a confined process.
-  if (allowed_core_count_ < ::sysconf(_SC_NPROCESSORS_ONLN)) {
-    machine_load_.select_cores(list_allowed_cores());
-  }
-}
+      spare_cores_(kIdleSampleInterval),
+      placement_(max_thread_count) {}
 
 LoopPool::~LoopPool() {
   // The destructor of a returned task may send one.
@@ -165,18 +155,8 @@ LoopPlacement::ThreadSample LoopPool::Thread::take_sample(Duration elapsed) {
   return {.load = Seconds(seconds) / elapsed, .cycle_duration = cycle_duration};
 }
 
-void LoopPool::update_spare_cores(TimePoint now) {
-  if (now < next_idle_sample_time_) {
-    return;
-  }
-  next_idle_sample_time_ = now + kIdleSampleInterval;
-  has_spare_cores_ = machine_load_.measure_idle_cores(now) >=
-                     std::min(kSpareCoreShare * allowed_core_count_, kSpareCoreCount);
-}
-
 void LoopPool::sample_load(TimePoint now, Duration elapsed) {
   const std::scoped_lock lock(mutex_);
-  update_spare_cores(now);
   std::vector<LoopPlacement::ThreadSample> thread_samples;
   thread_samples.reserve(threads_.size());
   for (Thread& thread : threads_) {
@@ -189,14 +169,12 @@ void LoopPool::sample_load(TimePoint now, Duration elapsed) {
     loop_loads[index] = Seconds(total - std::exchange(busy_durations_[index], total)) / elapsed;
   }
   const std::size_t previous_thread_count = get_thread_count();
-  if (placement_.record_sample(loop_loads, thread_samples, has_spare_cores_)) {
+  if (placement_.record_sample(loop_loads, thread_samples, spare_cores_.has_spare_cores(now))) {
     apply_placement();
   }
   if (get_thread_count() > previous_thread_count) {
     // The last measurement does not cover the new threads.
-    has_spare_cores_ = false;
-    next_idle_sample_time_ = now + kIdleSampleInterval;
-    machine_load_.measure_idle_cores(now);
+    spare_cores_.restart_measurement(now);
   }
 }
 

@@ -11,8 +11,8 @@
 #include "io/linux_event_loop.h"
 #include "io/loop_placement.h"
 #include "io/loop_thread.h"
-#include "io/machine_load.h"
 #include "io/remote_loop.h"
+#include "io/spare_core_detector.h"
 
 namespace kobalt {
 
@@ -95,17 +95,13 @@ class LoopPool {
 
   /// The main loop has index 0.
   BoundLoop& get_bound_loop(std::size_t loop_index);
-  void update_spare_cores(TimePoint now);
   void sample_load(TimePoint now, Duration elapsed);
   void apply_placement();
   void run_helper_thread(std::size_t thread_index, const std::stop_token& stop_token);
 
   MainLoop main_;
   bool should_pin_threads_;
-  int allowed_core_count_;
-  MachineLoad machine_load_;
-  TimePoint next_idle_sample_time_;
-  bool has_spare_cores_ = false;
+  SpareCoreDetector spare_cores_;
   std::atomic<std::size_t> thread_count_ = 1;
   /// Guards the members below, because any thread may run the main loop and so call add_loop.
   std::mutex mutex_;

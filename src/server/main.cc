@@ -17,6 +17,7 @@
 #include "io/file_block_device.h"
 #include "io/linux_event_loop.h"
 #include "io/socket_address.h"
+#include "io/spare_core_detector.h"
 #include "io/throttled_block_device.h"
 #include "metrics/metrics_endpoint.h"
 #include "metrics/metrics_writer.h"
@@ -274,6 +275,9 @@ Result<void> run_server(Arguments arguments) {
       fmt::format("view-{:016x}-{}-{:016x}", config->cluster_id, options.server_id,
                   compute_content_hash(to_byte_span(options.address))));
   options.trusts_flushes = config->trusts_flushes;
+  options.has_spare_cores =
+      std::bind_front(&SpareCoreDetector::has_spare_cores,
+                      std::make_shared<SpareCoreDetector>(std::chrono::milliseconds(250)));
   options.find_signatures = find_device_signatures;
   options.open_device = [&, deadline = TimePoint::clock::now() +
                                        kFirstLockTimeout](const std::string& path) {

@@ -75,6 +75,8 @@ struct ServerOptions {
   /// Runs on another thread.
   std::function<Result<DeviceSignatures>(const std::string& path)> find_signatures =
       [](const std::string& /*path*/) { return DeviceSignatures(); };
+  /// See SpareCoreDetector.
+  std::function<bool(TimePoint now)> has_spare_cores = [](TimePoint /*now*/) { return false; };
   /// A disk that completes nothing for this long is offline.
   Duration disk_timeout = std::chrono::seconds(15);
   /// For each disk.

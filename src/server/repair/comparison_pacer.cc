@@ -27,9 +27,12 @@ constexpr std::int64_t kRequestsPerHandshake = 8;
 
 }  // namespace
 
-ComparisonPacer::ComparisonPacer(EventLoop& loop, Duration heartbeat_interval, Task resume_handler)
+ComparisonPacer::ComparisonPacer(EventLoop& loop, Duration heartbeat_interval,
+                                 std::function<bool(TimePoint)> has_spare_cores,
+                                 Task resume_handler)
     : loop_(loop),
       heartbeat_interval_(heartbeat_interval),
+      has_spare_cores_(std::move(has_spare_cores)),
       heartbeat_reply_time_(loop.get_time()),
       resume_handler_(std::move(resume_handler)),
       timer_(loop) {}
@@ -48,8 +51,11 @@ void ComparisonPacer::record_comparison(std::size_t server_count, bool needs_han
   if (server_count <= kMaxUnpacedServers) {
     return;
   }
-  const Duration heartbeat_delay =
+  Duration heartbeat_delay =
       std::min(std::max(last_heartbeat_delay_, get_pending_heartbeat_delay()), kMaxHeartbeatDelay);
+  if (heartbeat_delay == kMaxHeartbeatDelay && has_spare_cores_(loop_.get_time())) {
+    heartbeat_delay = {};
+  }
   const Duration interval_per_server = lateness_ * lateness_.count() / kReferenceLateness.count() *
                                        (1 + heartbeat_delay / kReferenceHeartbeatDelay);
   const Duration interval =

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <functional>
 
 #include "io/timer.h"
 
@@ -14,14 +15,15 @@ namespace kobalt {
 /// The interval grows with the number of servers and the square of the lateness, so the load
 /// settles below what the cores can carry. Peers that do not answer have no effect on it. The
 /// kernel favours threads that mostly sleep, so the monitors starve first: their delay multiplies
-/// it.
+/// it. Monitors that are silent although the cores have idle time are dead or cut off instead.
 class ComparisonPacer {
  public:
   /// Clusters of up to this size are not paced.
   static constexpr std::size_t kMaxUnpacedServers = 16;
 
   /// `resume_handler` runs whenever an interval has ended.
-  ComparisonPacer(EventLoop& loop, Duration heartbeat_interval, Task resume_handler);
+  ComparisonPacer(EventLoop& loop, Duration heartbeat_interval,
+                  std::function<bool(TimePoint)> has_spare_cores, Task resume_handler);
 
   void record_heartbeat_reply();
 
@@ -35,6 +37,7 @@ class ComparisonPacer {
 
   EventLoop& loop_;
   Duration heartbeat_interval_;
+  std::function<bool(TimePoint)> has_spare_cores_;
   TimePoint heartbeat_reply_time_;
   Duration last_heartbeat_delay_{};
   Task resume_handler_;

@@ -41,7 +41,10 @@ class ComparisonPacerTest : public testing::Test {
   SimulatedLoop loop{scheduler};
   int resume_count = 0;
   bool is_monitor_responsive = true;
-  ComparisonPacer pacer{loop, kHeartbeatInterval, [this] { ++resume_count; }};
+  bool has_spare_cores = false;
+  ComparisonPacer pacer{loop, kHeartbeatInterval,
+                        [this](TimePoint /*now*/) { return has_spare_cores; },
+                        [this] { ++resume_count; }};
 };
 
 TEST_F(ComparisonPacerTest, SmallClusterIsNotPaced) {
@@ -70,6 +73,14 @@ TEST_F(ComparisonPacerTest, SilentMonitorsSlowOnlyBusyCores) {
   is_monitor_responsive = false;
   EXPECT_GT(measure_settled_interval(300us), 10 * responsive_interval);
   EXPECT_LT(measure_settled_interval({}), 100us);
+}
+
+TEST_F(ComparisonPacerTest, DeadMonitorsDoNotSlowAMachineWithSpareCores) {
+  has_spare_cores = true;
+  const Duration responsive_interval = measure_settled_interval(300us);
+  is_monitor_responsive = false;
+  loop.advance_clock(2s);
+  EXPECT_LT(measure_settled_interval(300us), responsive_interval * 11 / 10);
 }
 
 }  // namespace

@@ -55,7 +55,8 @@ RepairScheduler::RepairScheduler(const ReplicaContext& context)
       last_compared_source_id_(context.options.server_id > ComparisonPacer::kMaxUnpacedServers
                                    ? context.options.server_id
                                    : 0),
-      pacer_(context.loop, context.options.heartbeat_interval, [this] { dispatch_work(); }),
+      pacer_(context.loop, context.options.heartbeat_interval, context.options.has_spare_cores,
+             [this] { dispatch_work(); }),
       dispatch_timer_(context.loop),
       request_timer_(context.loop),
       start_timer_(context.loop),
