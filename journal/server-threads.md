@@ -230,3 +230,19 @@ machine, decryption has 18%, the kernel's copies 13%, `memmove` 6% and CRC32C 6%
 
 An aged read of 1 MiB spends 11% of the server's time on copying blocks from the device's order into the reply's. A vectored read would
 avoid that, and was not built. Mapping a tmpfs file would save up to 15%, and was rejected because no disk would gain.
+
+## A sudden load
+
+The main job's first second had a p99 of 8 to 16 ms, and the later ones 1 to 1.5. In a trace at 172,000 IOPS on an idle machine, the first 50 ms had a median of 3.7 ms and a p99 of 19, and all six servers
+split their only thread in them. They had merged their loops in the seconds between two loads.
+
+On a busy machine, the load was started five times per variant, alternately, at 40% of the peak. These are the medians of the requests that were due from 5 to 40 ms after the start, in three bins each:
+
+| Variant | First split after, ms | Median latency, ms |
+|---|---|---|
+| Merge after 100 ms | 16 to 94 | 1.3 to 7.5, typically 4.1 |
+| Split after one sample, and discard a sample that covers an idle time | 6 to 12 | 1.0 to 12.3, typically 3.2 |
+| Never merge the last two threads | | 1.0 to 4.3, typically 1.7 |
+
+A second thread costs a quiet server a sample every 5 ms, so it now stays only for as long as it has been needed, up to 10 s. The first load after a longer pause still queues.
+In every variant the first 2 ms took 2 to 7 ms; the guests' driver starts its clock before it creates its jobs and threads.

@@ -137,7 +137,7 @@ LoopPlacement::Assignment LoopPlacement::plan_split(std::size_t max_thread_count
   return thread_indexes_;
 }
 
-std::optional<LoopPlacement::Assignment> LoopPlacement::plan_merge(bool has_spare_cores) const {
+std::optional<LoopPlacement::Assignment> LoopPlacement::plan_merge(bool has_spare_cores) {
   const auto count_threads = [this](double mean_load) {
     return static_cast<std::size_t>(sum_loads(window_loads_) / mean_load) + 1;
   };
@@ -145,6 +145,12 @@ std::optional<LoopPlacement::Assignment> LoopPlacement::plan_merge(bool has_spar
   if (!has_spare_cores && window_cycle_duration_ < kMaxMergedCycleDuration) {
     count = std::min(
         count, std::max(count_threads(kMergedLoadWithoutSpareCores), kUnconditionalThreadCount));
+  }
+  if (count > 1 && get_thread_count() > 1) {
+    retained_window_count_ = std::min(retained_window_count_ + 1, kMaxRetainedWindowCount);
+  } else if (retained_window_count_ > 0) {
+    --retained_window_count_;
+    count = kUnconditionalThreadCount;
   }
   if (count >= get_thread_count()) {
     return std::nullopt;

@@ -33,6 +33,9 @@ class LoopPlacement {
   static constexpr int kSplitSampleCount = 2;
   /// Loops are merged if their mean loads over this many samples fit on fewer threads.
   static constexpr int kMergeSampleCount = 20;
+  /// A sudden load queues on a single thread for about 20 ms, until that is split. So the second
+  /// thread stays for as many windows as it has been needed, up to this number.
+  static constexpr int kMaxRetainedWindowCount = 100;
 
   struct ThreadSample {
     /// The share of the elapsed time in turns.
@@ -65,7 +68,8 @@ class LoopPlacement {
   /// Returns whether the threads' mean load justifies another one.
   [[nodiscard]] bool are_threads_busy(std::span<const double> loop_loads) const;
   [[nodiscard]] Assignment plan_split(std::size_t max_thread_count) const;
-  [[nodiscard]] std::optional<Assignment> plan_merge(bool has_spare_cores) const;
+  /// Called once per complete window.
+  std::optional<Assignment> plan_merge(bool has_spare_cores);
 
   std::size_t max_thread_count_;
   Assignment thread_indexes_ = Assignment(1);
@@ -77,6 +81,7 @@ class LoopPlacement {
   Duration window_cycle_duration_{};
   int saturated_sample_count_ = 0;
   int window_sample_count_ = 0;
+  int retained_window_count_ = 0;
 };
 
 }  // namespace kobalt

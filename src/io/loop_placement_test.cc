@@ -57,8 +57,16 @@ TEST_F(LoopPlacementTest, SplitsUnderSustainedLoadAndMergesAfterIt) {
   EXPECT_EQ(record_samples(LoopPlacement::kSplitSampleCount, full_loads, 1ms), split);
   const std::vector<double> medium_loads{0.1, 0.15, 0.15, 0.2, 0.2};
   EXPECT_EQ(record_samples(5 * LoopPlacement::kMergeSampleCount, medium_loads, 1ms), split);
-  EXPECT_EQ(record_samples(LoopPlacement::kMergeSampleCount - 1, light_loads, 50us), split);
+  EXPECT_EQ(record_samples((6 * LoopPlacement::kMergeSampleCount) - 1, light_loads, 50us), split);
   EXPECT_EQ(record_samples(1, light_loads, 50us), Indexes(kLoopCount));
+}
+
+TEST_F(LoopPlacementTest, RetainsTheSecondThreadForALimitedTime) {
+  constexpr int kMaxSampleCount =
+      LoopPlacement::kMaxRetainedWindowCount * LoopPlacement::kMergeSampleCount;
+  record_samples(LoopPlacement::kSplitSampleCount + (3 * kMaxSampleCount), full_loads, 1ms);
+  EXPECT_EQ(record_samples(kMaxSampleCount, light_loads, 50us).back(), 1);
+  EXPECT_EQ(record_samples(LoopPlacement::kMergeSampleCount, light_loads, 50us).back(), 0);
 }
 
 TEST_F(LoopPlacementTest, AddsAThirdThreadOnlyWithSpareCoresOrUnderOverload) {
