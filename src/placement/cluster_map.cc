@@ -5,12 +5,19 @@
 namespace kobalt {
 
 MemberList PartitionRow::get_members() const {
-  MemberList members(replicas.begin(), replicas.end());
+  // Which target is new differs from row to row, so branches on it would be mispredicted. The
+  // unused elements of a set are 0, which is no server's id.
+  std::array<ServerId, std::size_t{2} * kReplicaCount> ids{replicas[0], replicas[1], replicas[2]};
+  static_assert(kReplicaCount == 3);
+  std::size_t count = replicas.size();
   for (const ServerId server_id : target) {
-    if (!replicas.contains(server_id)) {
-      members.push_back(server_id);
-    }
+    ids[count] = server_id;
+    count += static_cast<std::size_t>(server_id != replicas[0]) &
+             static_cast<std::size_t>(server_id != replicas[1]) &
+             static_cast<std::size_t>(server_id != replicas[2]);
   }
+  MemberList members(ids.begin(), ids.end());
+  members.resize(count);
   return members;
 }
 

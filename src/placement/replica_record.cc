@@ -24,7 +24,7 @@ bool decode_batch(ByteSpan bytes, Epoch epoch, std::size_t partition_count,
                   ReplicaRecords& all_records) {
   ByteReader reader(bytes);
   const RowCoder row_coder = RowCoder::read_parameters(reader, epoch);
-  std::vector<std::pair<PartitionId, ReplicaRecord>> records(
+  std::vector<PartitionRecord> records(
       reader.read_bounded_varint(std::min(partition_count, bytes.size())));
   std::size_t previous_id = 0;
   for (auto& [partition_id, record] : records) {
@@ -44,7 +44,7 @@ bool decode_batch(ByteSpan bytes, Epoch epoch, std::size_t partition_count,
 
 }  // namespace
 
-std::string encode_replica_records(const ReplicaRecords& records, Epoch epoch) {
+std::string encode_replica_records(std::span<const PartitionRecord> records, Epoch epoch) {
   ServerId max_server_id = 0;
   for (const auto& [partition_id, record] : records) {
     for (const ServerSet* servers : {&record.row.replicas, &record.row.target}) {

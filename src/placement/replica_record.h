@@ -2,8 +2,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/result.h"
 #include "placement/cluster_map.h"
@@ -24,10 +26,12 @@ struct ReplicaRecord {
   friend bool operator==(const ReplicaRecord&, const ReplicaRecord&) = default;
 };
 
+using PartitionRecord = std::pair<PartitionId, ReplicaRecord>;
 using ReplicaRecords = absl::btree_map<PartitionId, ReplicaRecord>;
 
 /// Returns a *batch*. Requires that no record is later than `epoch`.
-std::string encode_replica_records(const ReplicaRecords& records, Epoch epoch);
+/// The records are sorted by partition id, and each id occurs once.
+std::string encode_replica_records(std::span<const PartitionRecord> records, Epoch epoch);
 
 /// Decodes one or more concatenated batches, of which later ones replace the records of earlier
 /// ones. Fails with kCorrupted on any malformed input, and if a batch is later than `epoch`.

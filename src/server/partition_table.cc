@@ -28,7 +28,8 @@ PartitionTable::PartitionTable(ServerId server_id, const ClusterView& view,
       is_member_(view.get_map().rows.size()),
       is_held_(view.get_map().rows.size()),
       copy_revisions_(view.get_map().rows.size()),
-      progress_(view.get_map().rows.size()) {}
+      progress_(view.get_map().rows.size()),
+      moving_rows_(view.get_map().rows.size()) {}
 
 std::vector<RowChange> PartitionTable::follow_map(RecoveryState recovery) {
   const std::vector<PartitionRow>& rows = view_.get_map().rows;
@@ -43,7 +44,7 @@ std::vector<RowChange> PartitionTable::follow_map(RecoveryState recovery) {
     } else if (is_member_[partition_id]) {
       recovering_count_ -= is_recovering(progress_[partition_id]) ? 1 : 0;
       is_member_[partition_id] = false;
-      moving_rows_.erase(partition_id);
+      moving_rows_.erase_value(partition_id);
       left.push_back(partition_id);
     }
   }
@@ -144,12 +145,15 @@ void PartitionTable::reset_progress(PartitionId partition_id, RecoveryState reco
 
 RowChange PartitionTable::follow_row(PartitionId partition_id) {
   const PartitionRow& row = view_.get_map().rows[partition_id];
-  const auto previous = moving_rows_.extract(partition_id);
+  const Move* move = moving_rows_.find_value(partition_id);
+  const PartitionRow previous_row =
+      move == nullptr ? PartitionRow() : PartitionRow{move->replicas, move->target};
   if (row.is_moving()) {
-    moving_rows_.emplace(partition_id, row);
+    moving_rows_.put_value(partition_id, {row.replicas, row.target});
+  } else {
+    moving_rows_.erase_value(partition_id);
   }
-  RowChange change{partition_id, progress_[partition_id].select_sources(
-                                     previous ? previous.mapped() : PartitionRow(), row)};
+  RowChange change{partition_id, progress_[partition_id].select_sources(previous_row, row)};
   // No commit waits for a member that leaves, and each source may cost it a connection.
   if (const PartitionProgress& progress = progress_[partition_id];
       row.is_moving() && !row.target.contains(server_id_) && progress.is_complete() &&

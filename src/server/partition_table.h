@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
@@ -9,6 +8,7 @@
 #include "base/mutation.h"
 #include "server/cluster_view.h"
 #include "server/disk/disk_assignment.h"
+#include "server/partition_map.h"
 #include "server/partition_progress.h"
 #include "server/row_store.h"
 
@@ -131,6 +131,11 @@ class PartitionTable {
   [[nodiscard]] proto::PartitionReport build_report(const DiskList& all_disks) const;
 
  private:
+  struct Move {
+    ServerSet replicas;
+    ServerSet target;
+  };
+
   [[nodiscard]] bool may_vote(PartitionId partition_id) const {
     return assignment_.is_writable(partition_id) && !is_held_[partition_id] &&
            !row_store_.is_forked(partition_id) &&
@@ -157,7 +162,7 @@ class PartitionTable {
   std::vector<std::uint16_t> copy_revisions_;
   std::vector<PartitionProgress> progress_;
   /// The server's rows that were moving in `followed_epoch_`.
-  absl::flat_hash_map<PartitionId, PartitionRow> moving_rows_;
+  PartitionMap<Move> moving_rows_;
   std::size_t recovering_count_ = 0;
   absl::flat_hash_set<ChunkKey> recovered_chunks_;
   std::uint64_t change_count_ = 0;

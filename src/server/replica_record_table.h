@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "base/map_lookup.h"
 #include "placement/replica_record.h"
+#include "server/partition_map.h"
 
 namespace kobalt {
 
@@ -17,11 +17,11 @@ class ReplicaRecordTable {
   static constexpr std::size_t kPartitionsPerSegment = 512;
 
   explicit ReplicaRecordTable(std::size_t partition_count)
-      : segments_((partition_count / kPartitionsPerSegment) + 1) {}
+      : records_(partition_count), segments_((partition_count / kPartitionsPerSegment) + 1) {}
 
   /// The next put_record invalidates the result.
   [[nodiscard]] const ReplicaRecord* find_record(PartitionId partition_id) const {
-    return find_value(segments_[partition_id / kPartitionsPerSegment].records, partition_id);
+    return records_.find_value(partition_id);
   }
   void put_record(PartitionId partition_id, const ReplicaRecord& record);
 
@@ -31,19 +31,20 @@ class ReplicaRecordTable {
 
  private:
   struct Segment {
-    ReplicaRecords records;
-    /// The records that `batches` lacks.
-    ReplicaRecords changed_records;
+    std::size_t record_count = 0;
+    /// The records that `batches` lacks, in any order and possibly repeated.
+    std::vector<PartitionId> changed_ids;
     std::string batches;
     /// Includes the records that later batches replace.
     std::size_t encoded_count = 0;
-
-    void compact_batches(Epoch epoch);
   };
 
+  void append_batch(Segment& segment, Epoch epoch);
+  void compact_batches(Segment& segment, Epoch epoch);
   [[nodiscard]] std::size_t count_bytes() const;
   void check_invariants() const;
 
+  PartitionMap<ReplicaRecord> records_;
   std::vector<Segment> segments_;
   std::size_t change_count_ = 0;
 };

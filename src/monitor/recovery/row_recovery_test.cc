@@ -50,7 +50,8 @@ TEST(RowRecoveryTest, RecordsOfEveryPartitionFitIntoTheRecordOfOneDisk) {
   }
   records[7] = {{.replicas = {3, 4}, .forced_epoch = 20}, 25, true};
   constexpr Epoch kEpoch = 100'000'000;
-  const std::string bytes = encode_replica_records(records, kEpoch);
+  const std::string bytes =
+      encode_replica_records(std::vector<PartitionRecord>(records.begin(), records.end()), kEpoch);
   EXPECT_LT(bytes.size(), 700'000U);
   EXPECT_TRUE(decode_replica_records(bytes, kEpoch, kDefaultPartitionCount).value() == records);
   EXPECT_FALSE(decode_replica_records(bytes.substr(0, 1000), kEpoch, kDefaultPartitionCount));

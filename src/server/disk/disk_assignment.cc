@@ -35,6 +35,7 @@ void DiskAssignment::set_disks(const DiskList& all_disks, bool has_absent_disk) 
   KOBALT_CHECK(move_ == nullptr);
   disks_ = select_disks(all_disks, &Disk::is_serving);
   has_absent_disk_ = has_absent_disk && !is_mutated("r10_recreate_missing_replica");
+  recent_spaces_.clear();
   is_failure_assigned_ = false;
   disks_by_index_ = {};
   const std::vector<std::uint8_t> previous_indexes =
@@ -79,6 +80,16 @@ void DiskAssignment::add_listed_copy(Disk& disk, PartitionId partition_id) {
 
 std::vector<DiskLoad> DiskAssignment::compute_loads(
     std::span<const PartitionId> member_partitions) const {
+  recent_spaces_.clear();
+  for (const Disk* disk : disks_) {
+    const DiskUsage usage = disk->get_store().get_usage();
+    recent_spaces_.push_back({usage.capacity_bytes, usage.used_bytes});
+  }
+  return estimate_loads(member_partitions);
+}
+
+std::vector<DiskLoad> DiskAssignment::estimate_loads(
+    std::span<const PartitionId> member_partitions) const {
   // With one counter per disk, each increment would wait for the previous one.
   std::array<std::array<std::uint32_t, 8>, kMaxDiskCount + 1> counts{};
   for (std::size_t index = 0; index < member_partitions.size(); ++index) {
@@ -86,11 +97,9 @@ std::vector<DiskLoad> DiskAssignment::compute_loads(
   }
   std::vector<DiskLoad> loads;
   for (const Disk* disk : disks_) {
-    const DiskUsage usage = disk->get_store().get_usage();
     const auto& disk_counts = counts[disk->get_index()];
-    loads.push_back({{usage.capacity_bytes, usage.used_bytes},
-                     std::reduce(disk_counts.begin(), disk_counts.end()),
-                     disk->is_draining()});
+    loads.push_back({recent_spaces_[loads.size()],
+                     std::reduce(disk_counts.begin(), disk_counts.end()), disk->is_draining()});
   }
   return loads;
 }
@@ -120,7 +129,8 @@ void DiskAssignment::assign_partitions(std::span<const PartitionId> member_parti
       continue;
     }
     if (loads.empty()) {
-      loads = compute_loads(member_partitions);
+      loads = recent_spaces_.empty() ? compute_loads(member_partitions)
+                                     : estimate_loads(member_partitions);
     }
     DiskLoad* best = nullptr;
     for (std::size_t index = 0; index < disks_.size() && !is_locked_[partition_id]; ++index) {

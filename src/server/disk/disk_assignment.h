@@ -43,7 +43,7 @@ class DiskAssignment {
   [[nodiscard]] bool is_deleted(PartitionId partition_id) const {
     return find_disk(partition_id) == nullptr && !is_locked_[partition_id] && !has_absent_disk_;
   }
-  /// Indexed like get_disks.
+  /// Indexed like get_disks. It suspends each disk's loop to read its usage.
   [[nodiscard]] std::vector<DiskLoad> compute_loads(
       std::span<const PartitionId> member_partitions) const;
 
@@ -97,6 +97,9 @@ class DiskAssignment {
     Lifetime lifetime;
   };
 
+  /// Like compute_loads, with the space that its last call found.
+  [[nodiscard]] std::vector<DiskLoad> estimate_loads(
+      std::span<const PartitionId> member_partitions) const;
   void add_listed_copy(Disk& disk, PartitionId partition_id);
   void list_partition(Disk& disk, PartitionId partition_id);
   void resolve_outgoing_copies(std::span<const PartitionId> member_partitions, bool are_lost);
@@ -109,6 +112,8 @@ class DiskAssignment {
 
   Task deletion_handler_;
   DiskList disks_;
+  /// Indexed like `disks_`, or empty before compute_loads has seen them. Each heartbeat updates it.
+  mutable std::vector<SpaceUsage> recent_spaces_;
   bool has_absent_disk_ = false;
   /// Indexed by Disk::get_index. Null for a disk that cannot be read, and for kNoDisk.
   std::array<Disk*, kMaxDiskCount + 1> disks_by_index_{};

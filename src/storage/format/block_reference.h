@@ -86,9 +86,9 @@ template <typename Predicate>
 
 /// Returns a copy of `bytes`, padded with zeros to whole blocks.
 [[nodiscard]] inline Buffer copy_to_blocks(ByteSpan bytes) {
-  Buffer blocks =
-      Buffer::allocate_zeroed((bytes.size() + kBlockBytes - 1) / kBlockBytes * kBlockBytes);
+  Buffer blocks = Buffer::allocate((bytes.size() + kBlockBytes - 1) / kBlockBytes * kBlockBytes);
   copy_bytes(bytes, blocks.data());
+  std::fill(blocks.data() + bytes.size(), blocks.data() + blocks.size(), std::byte{});
   return blocks;
 }
 
