@@ -54,6 +54,54 @@ servers that otherwise never talk. At 400 servers that computes to 27,000 handsh
 - The expansion has not been run with these two changes.
 - Handshake threads at idle priority were not tried: on a saturated machine they would starve the connections that guests wait for.
 
+## Announcing epochs
+
+Traces on an idle machine with 32 AMD EPYC cores, one run per row, of the main job's guests on six servers. A killed server's rebuild takes 41 to 50 epochs in
+1.7 s. Each client logged its refusals, each server its steps, and the guests' latencies were binned by 250 ms. All rows have the cheaper installation below.
+
+| Load | Variant | Refused share of the written bytes | The bins' p99 during the epochs, ms | Worst second, ms |
+|---|---|---|---|---|
+| Mixed, 42,000 IOPS | A refusal, then a fetch | 8 to 14% | 12 to 32, median 18 | 20 |
+| | Announcement (chosen) | 3 to 7% | 11 to 35, median 16 | 21 |
+| | Announcement, and three times the rows per epoch | 1 to 4% | 10 to 18, median 13 | 15 |
+| 4 KiB, 172,000 IOPS | Announcement | Under 0.5% | 1.9 to 3.8 | 3 |
+| 4 KiB, 343,000 IOPS (80% of the peak) | Announcement | Up to 1% | 4.7 to 12 | 30, during the copying; quiet guests 3 |
+| | Three times the rows | Under 0.5% | 9 to 48 | 145, during the copying; quiet guests 4 |
+
+At mixed sizes the p99 is 7 to 10 ms without a fault, and 11 to 15 during the copying. The last row was already slow before its kill, so it says little.
+
+A write is refused from the time a server installs an epoch until the client has the map: two round trips behind large payloads, and the installation.
+Now a client that a server has given an epoch waits there for the next. The server announces it on activation, and installs it 2 ms later or on the first request
+that carries it. What remains refused is in flight from the other clients at that time. Writes that wait for a server's window are no longer sent with
+an ended epoch; the rows above include that.
+
+**The announcement halves the repeated bytes, but one run each shows no gain in the worst second.** Larger epochs did gain at mixed sizes. They hold a loop for up to
+4 ms, which is too near the goal of 5 ms at 4 KiB, so the size is unchanged.
+
+## A cheaper installation
+
+| Cost in a profile of an epoch with 1,024 own rows | Change |
+|---|---|
+| B-trees of the stored rows, and a hash table of the moving rows, which also paused to grow | `PartitionMap`: pages of 64 ids |
+| Mispredicted branches in `get_members` | No branches |
+| Placing a partition read each disk's usage, which suspends the disk's loop and runs its queue | The usage of the last heartbeat |
+| Each record's buffer was zeroed before it was filled | Only its end |
+
+Together, on a busy Intel Xeon under load, the mean fell from 2.5 to 1.5 ms of CPU time and the maximum from 5.4 to 2.1, in one run each at different loads. On the idle
+machine they are 1.1 and 1.9 ms. **The goal of 0.5 ms is missed.** What remains, in ms:
+
+| Step | Cost |
+|---|---|
+| Applying the delta | 0.2 |
+| Stored rows | 0.4 |
+| Placement, progress and repair requests | 0.5 |
+| Five saves of a disk's record per epoch, for the rows and for votes, each of the whole record | 0.1 each on the main loop, and 0.1 to 0.2 on the disk's |
+| A heartbeat with a report of 32,768 partitions | Up to 1.5 |
+| A compaction of the view journal, which encodes the whole map, on all servers in the same epoch | 3.5 |
+| A client thread that was idle through many epochs gets the whole map | 12 |
+
+Spreading the first three over several turns needs a state in which the map is ahead of the copies' progress. The saves need another record format.
+
 ## Not built
 
 | Idea | Why not |

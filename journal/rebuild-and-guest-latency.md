@@ -38,7 +38,9 @@ could have queued. The mean now counts only from eight on. That case was not mea
 
 An increase of 30% from a use of 60% let the rate reach 2.17 times what the work uses. It now stops at 1.9 times.
 
-## The epochs (open)
+## The epochs
+
+[Later work](cheap-epochs.md#announcing-epochs) has superseded these figures.
 
 They remain the worst second, and at 172,000 IOPS they alone gave a p99 of 20 to 460 ms. One epoch with 960 own rows takes a server:
 
@@ -56,3 +58,23 @@ The next step is to store the rows outside the record, so that a save costs by t
 takes two more round trips. A cluster of hundreds of servers rebuilds a server in few epochs.
 
 `40/pause/4k` at 73,000 IOPS had a p99 of 12 to 15 ms, except 82 and 28 in the two seconds of the rebuild. That was not traced.
+
+## Forty servers on one machine
+
+One trace each, on an idle machine with 32 AMD EPYC cores.
+
+`40/kill-rack/4k` at 74,000 IOPS had a p99 of 17 ms, against 8 before the fault and 1.2 in its control. Rates are what a survivor fetches and serves together.
+
+| Seconds since the first move | Epochs | Allowed MB/s | Used MB/s | Servers' p99, ms | Guests' p99, ms |
+|---|---|---|---|---|---|
+| 0 to 1 | 10 | 31 | 29 | 1.6 | 8 to 14 |
+| 1 to 2 | 10 | 52 | 48 | 1.8 | 13 to 17 |
+| 2 to 3 | 3 | 80 | 66 | 2.0 | 15 to 19 |
+| 3 to 3.5 | 0 | 110 | 79 | 2.0 | 18 |
+
+So the case's low rate is the controller's ramp: each survivor has only 92 MB to fetch, and the rebuild ends after 3.5 s. Half of the windows in the first 2.5 s have an epoch, and cannot raise
+the rate. A faster ramp was not built, because the guests' p99 rises with the used rate and is already near its limit of 20 ms. 120 MB/s for each of 30 survivors would be 880,000
+blocks per second, or 14 of the shared cores at 16 µs each.
+
+The main job on 40 servers peaked at 225,000 IOPS, 52% of the 429,000 of six, with 62 + 36 µs per I/O against 29 + 21. The gateways then use 8.1 cores, and have nine home threads. At 180,000
+IOPS the seconds' p99 was 51 to 491 ms, before the kill too, while the servers' own p99 stayed at 0.4 ms and five cores were idle. That points to the home threads, and was not confirmed by adding more.

@@ -4,6 +4,7 @@
 
 #include "memory_stream.h"
 #include "protocol/messages/block_messages.h"
+#include "protocol/messages/epoch_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/server_methods.h"
 
@@ -57,7 +58,9 @@ std::unique_ptr<Stream> RelayNetwork::connect(const std::string& address) {
 
 void RelayNetwork::forward_request(Relay& relay, MethodId method_id, Message request,
                                    Responder responder) const {
-  if (is_map_withheld_ && (method_id == kGetServerMap.id || method_id == kGetMonitorMap.id)) {
+  // A call of kAwaitEpoch could still be pending when the withholding begins.
+  if (method_id == kAwaitEpoch.id ||
+      (is_map_withheld_ && (method_id == kGetServerMap.id || method_id == kGetMonitorMap.id))) {
     responder.send_error({ErrorCode::kOverloaded, "the benchmark withholds the map"});
     return;
   }

@@ -13,6 +13,7 @@
 #include "placement/map_history.h"
 #include "protocol/messages/block_messages.h"
 #include "protocol/messages/chunk_listing_methods.h"
+#include "protocol/messages/epoch_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/server_methods.h"
 #include "protocol/rpc/rpc_server.h"
@@ -84,6 +85,9 @@ class FakeServer {
       reply.set_map_update(map.encode_update(request.known_epoch()));
       responder.send_reply(reply);
     });
+    rpc_->register_method(kAwaitEpoch, [this](const auto& request, Responder responder) {
+      epoch_waiters.emplace_back(request.known_epoch(), std::move(responder));
+    });
     rpc_->register_method(kHintRepair, [this](const auto& request, Responder responder) {
       hints.insert(request.partition_ids().begin(), request.partition_ids().end());
       responder.send_reply(proto::Empty());
@@ -119,6 +123,8 @@ class FakeServer {
   bool corrupts_transfers = false;
 
   absl::btree_map<MethodId, std::size_t> request_counts;
+  /// The unanswered calls of kAwaitEpoch, with their known epochs.
+  std::vector<std::pair<Epoch, Responder>> epoch_waiters;
   absl::btree_set<PartitionId> hints;
   LogPosition reported_position = 0;
   LayerId last_written_layer = 0;

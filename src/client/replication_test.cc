@@ -30,6 +30,56 @@ TEST_F(ReplicationTest, FetchesTheMapOnceAfterRefusals) {
   EXPECT_EQ(servers[4]->chunks[0].blocks.size(), 100);
 }
 
+TEST_F(ReplicationTest, ActiveClientLearnsFurtherEpochsWithoutARefusal) {
+  const auto announce_epoch = [this] {
+    publish_delta({});
+    std::size_t waiter_count = 0;
+    for (const auto& [server_id, server] : servers) {
+      for (auto& [known_epoch, responder] : std::exchange(server->epoch_waiters, {})) {
+        proto::GetMapReply reply;
+        reply.set_map_update(server->map.encode_update(known_epoch));
+        responder.send_reply(reply);
+        ++waiter_count;
+      }
+    }
+    scheduler.run_for(100ms);
+    return waiter_count;
+  };
+  EXPECT_EQ(announce_epoch(), 0);
+  ASSERT_TRUE(write_pattern(0, kBlockBytes, 'a'));
+  scheduler.run_for(100ms);
+  const std::size_t write_count = count_requests(kWriteBlocks);
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_EQ(announce_epoch(), 1);
+    ASSERT_TRUE(write_pattern(0, kBlockBytes, 'b'));
+    scheduler.run_for(100ms);
+  }
+  EXPECT_EQ(count_requests(kWriteBlocks), write_count + (5 * kReplicaCount));
+  EXPECT_EQ(count_requests(kGetServerMap.id), 1);
+  // A client that sends nothing stops waiting.
+  EXPECT_EQ(announce_epoch(), 1);
+  EXPECT_EQ(announce_epoch(), 1);
+  EXPECT_EQ(announce_epoch(), 0);
+}
+
+TEST_F(ReplicationTest, QueuedWritesOfAnEndedEpochAreNotSent) {
+  constexpr std::size_t kWriteCount = 64;
+  constexpr std::size_t kWriteBytes = 1U << 20;
+  ASSERT_TRUE(write_pattern(0, kBlockBytes, 'a'));
+  publish_delta({});
+  std::size_t completed_count = 0;
+  for (std::size_t index = 0; index < kWriteCount; ++index) {
+    volume->write_data(0, make_pattern(kWriteBytes, 'b'), [&](const Result<void>& result) {
+      EXPECT_TRUE(result);
+      ++completed_count;
+    });
+  }
+  ASSERT_TRUE(scheduler.run_until([&] { return completed_count == kWriteCount; }));
+  ASSERT_TRUE(drain_replication());
+  // Each server refuses one window of writes, which is an eighth of them.
+  EXPECT_LT(count_requests(kWriteBlocks), kReplicaCount * kWriteCount * 5 / 4);
+}
+
 TEST_F(ReplicationTest, DurableWriteIsResentToTheMemberThatChangedEpochFirst) {
   ASSERT_TRUE(servers[3]->map.apply_delta({.epoch = 2}));
   // Delays the refusal until the write has its quorum.

@@ -2,25 +2,18 @@
 
 #include <algorithm>
 
-#include "base/byte_codec.h"
 #include "placement/map_codec.h"
+#include "placement/map_update.h"
 #include "placement/map_validation.h"
 
 namespace kobalt {
 namespace {
-
-// An update is the sender's epoch, a delta count, and then that many deltas or, for 0, the map.
 
 constexpr std::size_t kMaxDeltaCount = 1024;
 
 /// Returns about the size of a map in which every partition moves. Longer deltas save nothing.
 std::size_t get_max_delta_bytes(const ClusterMap& map) {
   return (8 * map.rows.size()) + (64 * map.servers.size());
-}
-
-tl::unexpected<Error> make_malformed_update_error(std::string_view update) {
-  return make_error(ErrorCode::kCorrupted, "map update of size_bytes={} is malformed",
-                    update.size());
 }
 
 }  // namespace
@@ -47,52 +40,43 @@ std::string MapHistory::encode_update(Epoch known_epoch) const {
   if (known_epoch >= map_.epoch) {
     return {};
   }
-  std::string bytes;
-  StringWriter writer(bytes);
-  writer.write_varint(map_.epoch);
+  MapUpdate update{.epoch = map_.epoch};
   const Epoch delta_count = map_.epoch - known_epoch;
   // A holder of epoch 0 lacks the partition count, which no delta carries.
   if (known_epoch != 0 && delta_count <= encoded_deltas_.size()) {
-    writer.write_varint(delta_count);
-    for (std::size_t index = encoded_deltas_.size() - delta_count; index < encoded_deltas_.size();
-         ++index) {
-      writer.write_string(encoded_deltas_[index]);
-    }
+    update.encoded_deltas.assign(encoded_deltas_.end() - static_cast<std::ptrdiff_t>(delta_count),
+                                 encoded_deltas_.end());
   } else {
     if (encoded_map_.empty()) {
       encoded_map_ = encode_map(map_);
     }
-    writer.write_varint(0);
-    writer.write_string(encoded_map_);
+    update.encoded_map = encoded_map_;
   }
-  return bytes;
+  return encode_map_update(update);
 }
 
 Result<void> MapHistory::apply_update(std::string_view update) {
   if (update.empty()) {
     return {};
   }
-  ByteReader reader(to_byte_span(update));
-  const auto update_epoch = reader.read_bounded_varint<Epoch>();
-  const std::size_t delta_count = reader.read_count();
-  std::vector<std::string_view> encodings(std::max<std::size_t>(delta_count, 1));
-  std::ranges::generate(encodings, [&] { return reader.read_string(); });
-  if (!reader.is_complete()) {
-    return make_malformed_update_error(update);
+  Result<MapUpdate> parts = decode_map_update(update);
+  if (!parts) {
+    return forward_error(parts);
   }
-  if (update_epoch <= map_.epoch) {
+  if (parts->epoch <= map_.epoch) {
     return {};
   }
-  if (delta_count == 0) {
-    auto map = decode_map(encodings.front());
-    if (map && map->epoch != update_epoch) {
-      return make_malformed_update_error(update);
+  if (parts->encoded_deltas.empty()) {
+    auto map = decode_map(parts->encoded_map);
+    if (map && map->epoch != parts->epoch) {
+      return make_error(ErrorCode::kCorrupted, "the update to epoch={} has a map of epoch={}",
+                        parts->epoch, map->epoch);
     }
     return std::move(map).map([this](ClusterMap&& decoded) { install_map(std::move(decoded)); });
   }
-  const std::size_t new_count = std::min<std::size_t>(update_epoch - map_.epoch, delta_count);
-  for (std::size_t index = delta_count - new_count; index < delta_count; ++index) {
-    if (auto result = apply_encoded_delta(encodings[index]); !result) {
+  parts->skip_deltas(map_.epoch);
+  for (const std::string_view encoded_delta : parts->encoded_deltas) {
+    if (auto result = apply_encoded_delta(encoded_delta); !result) {
       return result;
     }
   }

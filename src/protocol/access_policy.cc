@@ -15,6 +15,7 @@
 #include "protocol/messages/dashboard_methods.h"
 #include "protocol/messages/disk_key_methods.h"
 #include "protocol/messages/disk_methods.h"
+#include "protocol/messages/epoch_methods.h"
 #include "protocol/messages/forwarding_methods.h"
 #include "protocol/messages/gateway_methods.h"
 #include "protocol/messages/import_methods.h"
@@ -70,6 +71,7 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kAwaitWrite, kGateways},
     {kDeliverWriteData, kServers},
     {kGetServerMap.id, kAllRoles},
+    {kAwaitEpoch.id, kGateways},
     {kGetChunkDigests.id, kGateways},
     {kMergeChunk.id, kGateways},
     {kSealChunk.id, kGateways},

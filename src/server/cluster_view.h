@@ -86,6 +86,8 @@ class ClusterView {
 
   /// Applies the generations, and keeps the map of the committed `epoch` for activate_epoch.
   Result<void> stage_update(Epoch epoch, const proto::ServerUpdate& update);
+  /// Returns the map update that stage_update has kept, or an empty string.
+  [[nodiscard]] const std::string& get_staged_update() const { return staged_map_update_; }
   /// Installs the staged map, if its epoch is at most `epoch`.
   void activate_epoch(Epoch epoch);
 

@@ -37,6 +37,7 @@ ReplicaHost::ReplicaHost(const Environment& environment, const RegisteredIncarna
                [this] { return disks_.has_offline_disk(); },
                [this] { return disks_.are_absent_disks_given_up(); }},
       rpc_server_(environment.rpc),
+      map_service_(environment.rpc.loop, environment.view, rpc_server_),
       services_(context_, environment.rpc, rpc_server_),
       garbage_collector_(context_),
       disk_controller_(
@@ -52,7 +53,7 @@ ReplicaHost::ReplicaHost(const Environment& environment, const RegisteredIncarna
   services_.get_scheduler().handle_row_changes(
       partitions_.follow_map(may_vote ? RecoveryState::kNone : RecoveryState::kDiskPassed));
   garbage_collector_.collect_all_volumes();
-  register_map_methods();
+  register_control_methods();
   rpc_server_.register_method(kEchoServer, [](const proto::Echo& echo, Responder responder) {
     responder.send_reply(echo);
   });
@@ -102,27 +103,7 @@ void ReplicaHost::add_suspect_peers(proto::LinkReport& report) const {
   }
 }
 
-void ReplicaHost::register_map_methods() {
-  ClusterView& view = context_.view;
-  rpc_server_.register_method(kGetServerMap, [&view](const auto& request, Responder responder) {
-    proto::GetMapReply reply;
-    reply.set_map_update(view.get_history().encode_update(request.known_epoch()));
-    reply.set_cluster_version(encode_version(view.get_version()));
-    responder.send_reply(reply);
-  });
-  rpc_server_.register_method(kGetServerUpdate, [&view](const auto& request, Responder responder) {
-    responder.send_reply(view.build_update(request.known_epoch(), request.generation_revision()));
-  });
-  rpc_server_.register_method(kStageUpdate, [&view](const auto& request, Responder responder) {
-    const Result<void> staged = view.stage_update(request.epoch(), request.update());
-    proto::StageUpdateReply reply;
-    reply.set_generation_revision(view.get_generation_revision());
-    responder.send_result(staged.map([&] { return reply; }));
-  });
-  rpc_server_.register_method(kActivateEpoch, [&view](const auto& request, Responder responder) {
-    view.activate_epoch(request.epoch());
-    responder.send_reply(proto::Empty());
-  });
+void ReplicaHost::register_control_methods() {
   rpc_server_.register_method(kHintRepair, [this](const auto& request, Responder responder) {
     services_.get_scheduler().handle_hint(
         {request.partition_ids().data(), static_cast<std::size_t>(request.partition_ids_size())});
@@ -152,6 +133,7 @@ void ReplicaHost::handle_new_epoch() {
         {ErrorCode::kConflict, fmt::format("another process registered as server {}, at {}",
                                            entry->first, entry->second.address)});
   }
+  map_service_.handle_new_epoch();
   background_.record_epoch();
   follow_map();
 }

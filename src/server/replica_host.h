@@ -3,6 +3,7 @@
 #include "protocol/messages/probe_methods.h"
 #include "server/heartbeat_sender.h"
 #include "server/registrar.h"
+#include "server/service/map_service.h"
 #include "server/service/replica_services.h"
 
 namespace kobalt {
@@ -46,7 +47,7 @@ class ReplicaHost {
   void add_suspect_peers(proto::LinkReport& report) const;
 
  private:
-  void register_map_methods();
+  void register_control_methods();
   void handle_new_epoch();
   void follow_map();
   void check_disk_positions(const proto::ReportDiskPositionsRequest& request, const Caller& caller);
@@ -63,6 +64,7 @@ class ReplicaHost {
   Lifetime lifetime_;
   ReplicaContext context_;
   RpcServer rpc_server_;
+  MapService map_service_;
   ReplicaServices services_;
   GarbageCollector garbage_collector_;
   DiskController disk_controller_;

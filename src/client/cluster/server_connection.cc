@@ -122,12 +122,26 @@ void ServerConnection::transmit_queued_requests() {
       if (queued->owner.is_expired()) {
         release_request(*queued->request, now);
         pending_requests_.destroy_object(queued->request->handle);
+      } else if (queued->method_id == kWriteBlocks &&
+                 queued->request->epoch < cluster_.get_epoch()) {
+        refuse_outdated_request(*queued->request, now);
       } else {
         transmit_request(*queued->request, queued->method_id,
                          {queued->metadata, std::move(queued->data)}, now);
       }
     }
   }
+}
+
+void ServerConnection::refuse_outdated_request(PendingRequest& request, TimePoint now) {
+  release_request(request, now);
+  loop_.defer_task(lifetime_.guard([this, &request] {
+    Result<BlockReply> reply =
+        make_error(ErrorCode::kStaleSenderEpoch,
+                   "request_epoch={} ended while the write was queued", request.epoch);
+    request.handler(request.tag, reply);
+    pending_requests_.destroy_object(request.handle);
+  }));
 }
 
 void ServerConnection::release_request(const PendingRequest& request, TimePoint now) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "base/lifetime.h"
 #include "client/cluster/cluster_model.h"
 #include "client/common/fair_window.h"
 #include "client/common/object_pool.h"
@@ -139,6 +140,8 @@ class ServerConnection {
   void transmit_request(PendingRequest& request, MethodId method_id, Message message,
                         TimePoint now);
   void transmit_queued_requests();
+  /// Fails a queued request as the server would, without sending its data.
+  void refuse_outdated_request(PendingRequest& request, TimePoint now);
   void release_request(const PendingRequest& request, TimePoint now);
   void handle_block_reply(PendingRequest& request, Result<Message> message);
   void handle_block_failure(const PendingRequest& request, const Error& error, TimePoint now);
@@ -177,6 +180,7 @@ class ServerConnection {
   ObjectPool<PendingRequest> pending_requests_;
   /// The current address is the first.
   std::list<Endpoint> endpoints_;
+  Lifetime lifetime_;
 };
 
 }  // namespace kobalt

@@ -6,6 +6,7 @@
 
 #include "base/mutation.h"
 #include "protocol/messages/commit_methods.h"
+#include "protocol/messages/epoch_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/server_methods.h"
 
@@ -64,12 +65,14 @@ void ServerPool::handle_map_change() {
 }
 
 void ServerPool::handle_acceptance(Epoch request_epoch) {
+  is_active_ = true;
   fetch_policy_.handle_acceptance(request_epoch, cluster_.get_epoch());
 }
 
 void ServerPool::handle_failure(ServerId server_id, ErrorCode error_code, Epoch request_epoch) {
   const TimePoint now = get_loop().get_time();
   if (error_code == ErrorCode::kStaleSenderEpoch) {
+    is_active_ = true;
     if (request_epoch >= cluster_.get_epoch() &&
         fetch_policy_.handle_newer_server(server_id, cluster_.get_epoch(), now)) {
       fetch_from_server(server_id);
@@ -137,9 +140,24 @@ void ServerPool::fetch_from_server(ServerId server_id) {
                                       fetch_policy_.finish_server_fetch(server_id,
                                                                         reply.has_value());
                                       if (reply) {
-                                        handle_map_reply(*reply);
+                                        follow_server(server_id, *reply);
                                       }
                                     });
+}
+
+// Epochs come in series, and each costs the writes that are sent until the client has learned it.
+void ServerPool::follow_server(ServerId server_id, const proto::GetMapReply& reply) {
+  const Epoch previous_epoch = cluster_.get_epoch();
+  handle_map_reply(reply);
+  if (cluster_.get_epoch() == previous_epoch || !std::exchange(is_active_, false)) {
+    return;
+  }
+  get_server(server_id).call_method(
+      kAwaitEpoch, build_map_request(), [this, server_id](const Result<proto::GetMapReply>& next) {
+        if (next && !fetch_policy_.has_returned_to(cluster_.get_epoch())) {
+          follow_server(server_id, *next);
+        }
+      });
 }
 
 void ServerPool::fetch_from_monitor() {

@@ -52,6 +52,8 @@ class ServerPool final : private MapListener {
   ServerConnection& add_server(ServerId server_id);
   void handle_map_change();
   void fetch_from_server(ServerId server_id);
+  /// Applies what the server has sent, and asks it to announce the epoch after a new one.
+  void follow_server(ServerId server_id, const proto::GetMapReply& reply);
   void fetch_from_monitor();
   void return_to_epoch_of(ServerId server_id);
   [[nodiscard]] proto::GetMapRequest build_map_request() const;
@@ -62,6 +64,8 @@ class ServerPool final : private MapListener {
   ClusterModel cluster_;
   MapFetchPolicy fetch_policy_;
   std::uint32_t poll_index_ = 0;
+  /// Whether a server has answered a request with an epoch since the last call of kAwaitEpoch.
+  bool is_active_ = false;
   MonitorChannel monitors_;
   /// Both are indexed by server id. An operation may need a server that has left the map.
   std::vector<std::string> addresses_;
