@@ -532,3 +532,44 @@ of a development build gave these times. Two clients each ran `kobalt bench --ra
 
 In another run, two servers joined while cut off from the hypervisors. Status named both within 10 s, and they received
 no partition until the links were restored.
+
+## On 12 and 100 separate machines
+
+Each machine has a server, a gateway and 60 guests, with TLS, aged volumes and two emulated disks that are half full.
+The machines form five racks. The control sends the same requests to servers that store
+nothing. Faults occur at half of the peak, one after the other. Percentiles are those of all guests' requests together.
+
+The machines were 8-core virtual machines on shared hosts. **The network was slow:** a tunnel on each machine's own
+cores, with a round trip of 3 ms or more. Speeds vary between runs, and processors by up to a factor of two. Each size
+ran once, on its own development build, with a 20 ms minimum for TCP's retransmission
+timeout that the release does not set. No guest reported an error or a wrong read. One of the 100 machines was lost afterwards, with
+its results.
+
+| | Limit | 12 servers | 100 servers |
+|---|---|---|---|
+| Peak IOPS per server, 4 KiB (control) | | 13,000 (11,800) | 8,400 (9,100) |
+| Its ratio to the control's, as a share of that at 12 | 85% | | **83%** |
+| Peak IOPS per server, mixed sizes (control) | | 2,400 (2,800) | 1,900 (2,400) |
+| Servers' CPU per I/O at 5,000 IOPS each (control) | 1.5 times | **149** (40) µs | **123** (36) µs |
+
+The worst second's p99 should stay within 1.5 times the control's. Times are in milliseconds.
+
+| | 12 servers: p99 | Control | Longest I/O | 100 servers: p99 | Control | Longest I/O |
+|---|--:|--:|--:|--:|--:|--:|
+| 5,000 IOPS per server | 31 | 37 | 69 | 60 | 60 | 252 |
+| Half of the peak, mixed sizes | 48 | 36 | 369 | **48** | 31 | 2,483 |
+| Half of the peak, 4 KiB | 30 | 32 | 120 | **76** | 49 | 377 |
+| A server is killed | **96** | 32 | 294 | 39 | 49 | 319 |
+| A disk dies | **264** | 32 | 428 | 41 | 49 | 256 |
+| One or five servers join | 30 | 32 | 92 | 40 | 49 | 386 |
+| A rack is killed | **130** | 32 | 394 | **789** | 49 | 2,953 |
+
+At 100 servers, redundancy returned 10 s after the server's loss and 9 s after the disk's. The expansions, and the
+rack's rebuild at 100, had not ended when their phases did, after 18 and 43 s. The bottlenecks below are inferred.
+
+| Miss | Bottleneck | Next step |
+|---|---|---|
+| A rack; one server of 12 | The seconds in which the moves begin and commit, as on one machine. After the rack's loss at 100, the p99 is 28 to 38 ms until then, over 100 ms for five seconds, and then 28 to 56 ms. | Spread the rows over more epochs, and keep replicas current across them. |
+| A disk at 12 | Nearly all slow requests were those of the disk's own machine, where the benchmark frees the disk's 1.5 GiB of memory. | Fail the disk without freeing it. |
+| The p99 without a fault, and the peak, at 100 | Each is within 5% of its limit, which one run on these machines cannot resolve. The peak is that of six guests with 16 requests each, so it follows the round trip. | Repeat with real network interfaces. |
+| CPU per I/O | Requests arrive one at a time, so each write pays for a whole commit. The emulated disks also add a timer's wake-up per operation, which the control lacks. | Measure on real disks, and then profile. |

@@ -96,15 +96,17 @@ class GuestFleet:
         self.sleep_until(seconds or 0)
         return self.send_command(should_stop=seconds is not None)
 
-    def sweep_volumes(self, read_percent: int) -> None:
+    def sweep_volumes(self, read_percent: int, sizes_bytes: Sequence[int] = ()) -> None:
+        """`sizes_bytes` is needed only if the volumes' sizes differ."""
         job = GuestJob(
-            sizes=str(SWEEP_REQUEST_BYTES),
-            read_percent=read_percent,
-            pattern="sequential",
-            depth=1,
-            request_count=self.volume_bytes // SWEEP_REQUEST_BYTES,
+            sizes=str(SWEEP_REQUEST_BYTES), read_percent=read_percent, pattern="sequential", depth=1
         )
-        self.run_jobs([job] * len(self.volume_names))
+        self.run_jobs(
+            [
+                dataclasses.replace(job, request_count=size_bytes // SWEEP_REQUEST_BYTES)
+                for size_bytes in sizes_bytes or [self.volume_bytes] * len(self.volume_names)
+            ]
+        )
 
     def age_volumes(self) -> None:
         """Overwrites as many random blocks as the volumes have."""
@@ -130,10 +132,9 @@ def add_driver_argument(parser: argparse.ArgumentParser) -> None:
 
 
 @contextlib.contextmanager
-def connect_fleet(
-    options: argparse.Namespace, names: list[str], uris: Sequence[str], volume_bytes: int
-) -> Iterator[GuestFleet]:
-    """Yields guests that have filled their attached volumes, and finally verifies all data."""
+def start_driver(
+    options: argparse.Namespace, uris: Sequence[str]
+) -> Iterator[subprocess.Popen[str]]:
     with subprocess.Popen(
         [options.guest_driver, str(THREAD_COUNT), *uris],
         stdin=subprocess.PIPE,
@@ -141,12 +142,21 @@ def connect_fleet(
         text=True,
     ) as process:
         try:
-            fleet = GuestFleet(process, names, volume_bytes)
-            fleet.sweep_volumes(read_percent=0)
-            yield fleet
-            fleet.sweep_volumes(read_percent=100)
+            yield process
         finally:
             process.kill()
+
+
+@contextlib.contextmanager
+def connect_fleet(
+    options: argparse.Namespace, names: list[str], uris: Sequence[str], volume_bytes: int
+) -> Iterator[GuestFleet]:
+    """Yields guests that have filled their attached volumes, and finally verifies all data."""
+    with start_driver(options, uris) as process:
+        fleet = GuestFleet(process, names, volume_bytes)
+        fleet.sweep_volumes(read_percent=0)
+        yield fleet
+        fleet.sweep_volumes(read_percent=100)
 
 
 def start_fleet(

@@ -14,8 +14,6 @@ from kobalt_bench.scale import (
     connections,
     disks,
     gateways,
-    machine,
-    machines,
     plot,
     restart,
     servers,
@@ -31,8 +29,6 @@ BENCHMARKS = {
     "connections": connections,
     "disks": disks,
     "gateways": gateways,
-    "machine": machine,
-    "machines": machines,
     "plot": plot,
 }
 

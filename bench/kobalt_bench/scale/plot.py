@@ -11,7 +11,7 @@ from kobalt_bench.scale.report import Report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    for name in ("servers", "disks", "machines"):
+    for name in ("servers", "disks"):
         parser.add_argument(f"--{name}", type=Path, required=True, help=f"the result of `{name}`")
     parser.add_argument("image", type=Path, help="the file to write")
 
@@ -44,30 +44,12 @@ def plot_memory(axes: Any, series: JsonObject) -> None:
     axes.set(xlim=0, ylim=0)
 
 
-def plot_peaks(axes: Any, series: JsonObject) -> None:
-    for name in next(iter(series.values()))["peak_iops"]:
-        peaks = [result["peak_iops"][name] / 1000 for result in series.values()]
-        axes.plot([int(count) for count in series], peaks, marker="o", label=name)
-    axes.set(title="Separate machines: peak", xlabel="servers", ylabel="thousand IOPS per server")
-    axes.set(xlim=0, ylim=0)
-    axes.legend(fontsize=8, loc="lower center", ncols=2)
-
-
-def plot_server_losses(axes: Any, series: JsonObject) -> None:
-    for count, result in series.items():
-        axes.plot(result["p99_ms"]["kobalt/server"], label=f"{count} servers")
-    format_latency_axes(axes, "Separate machines: a server dies at 2 s", "seconds")
-    axes.legend(fontsize=8)
-
-
 def run_benchmark(options: argparse.Namespace, _report: Report) -> None:
     # Imported here because the machines that run the other benchmarks need not have it.
     from matplotlib.figure import Figure as Canvas
 
-    canvas = Canvas(figsize=(10, 6.4), layout="constrained")
-    grid = canvas.subplots(2, 2)
-    plot_membership_changes(grid[0][0], read_series(options.servers))
-    plot_memory(grid[0][1], read_series(options.disks))
-    plot_server_losses(grid[1][0], read_series(options.machines))
-    plot_peaks(grid[1][1], read_series(options.machines))
+    canvas = Canvas(figsize=(10, 3.2), layout="constrained")
+    latency_axes, memory_axes = canvas.subplots(1, 2)
+    plot_membership_changes(latency_axes, read_series(options.servers))
+    plot_memory(memory_axes, read_series(options.disks))
     canvas.savefig(options.image, dpi=90)

@@ -1,0 +1,1 @@
+"""The main job on separate machines, and the account of where its time goes."""
