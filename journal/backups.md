@@ -84,3 +84,4 @@ Deleting `.begin` without the tombstone could lose a backup whose writer has jus
 puts `.permit` before `.begin`, and needs it after its manifest. Put after `.begin`, it could appear after a paused abort had deleted it. A collection
 may delete the permit of a backup that has no `.begin` yet, which costs that job one attempt. The tests are
 `test_deletion_frees_a_full_bucket_with_a_pending_backup` and `BackupLifecycleTest.AbortOnAFullTargetKeepsAConfirmedBackup`.
+At first only the writer read the permit, which [lost templates](bug-data-152-template-unlinked-in-use.md).

@@ -33,7 +33,7 @@ proctype write_backup(byte id) {
   fi
 }
 
-/* Both a deletion and an abort. */
+/* A deletion, an abort or a release. backup_permit.pml checks when the last two may do this. */
 proctype unlink_backups() {
 end:
   do

@@ -1,21 +1,25 @@
 #!/usr/bin/env bash
-# Requires that spin verifies backup_collection.pml, and finds a violation with each of its defects.
+# Requires that spin verifies the models of backups, and finds a violation with each of their defects.
 set -euo pipefail
 source "$(dirname "$0")/../scripts/common.sh"
 
 mkdir -p build/spec/backup-collection
-cp spec/backup_collection.pml build/spec/backup-collection
+cp spec/backup_{collection,permit}.pml build/spec/backup-collection
 cd build/spec/backup-collection
-for defect in none skip_base_check list_descending collect_beside_pending \
-  ignore_deleted_survivor; do
-  spin -a -DDEFECT="$defect" backup_collection.pml
+for variant in backup_collection:{none,skip_base_check,list_descending} \
+  backup_collection:{collect_beside_pending,ignore_deleted_survivor} \
+  backup_permit:{none,permit_after_begin,writer_ignores_permit,clone_ignores_permit} \
+  backup_permit:{attempt_ignores_permit,failed_writer_unlinks}; do
+  model=${variant%:*}
+  defect=${variant#*:}
+  spin -a -DDEFECT="$defect" "$model.pml"
   gcc -w -DSAFETY -DNOREDUCE -o pan pan.c
   ./pan -E >pan.log
   expected='assertion violated'
   [[ $defect != none ]] || expected='errors: 0'
   if ! grep -q "$expected" pan.log; then
-    echo "error: defect=$defect: expected \"$expected\" in $PWD/pan.log" >&2
+    echo "error: model=$model defect=$defect: expected \"$expected\" in $PWD/pan.log" >&2
     exit 1
   fi
-  printf '%-50s %s\n' "backup_collection $defect" "$expected"
+  printf '%-50s %s\n' "$model $defect" "$expected"
 done

@@ -31,9 +31,9 @@ std::uint64_t generate_sequence(const StoredBackup* base) {
   return start << kRandomSequenceBits | random % (1U << kRandomSequenceBits);
 }
 
-Result<void> expect_record(const Repository& repository, BackupId id, Kind kind, bool is_expected) {
+Result<void> expect_record(const Repository& repository, BackupId id, Kind kind) {
   return repository.has_record(id, kind).and_then([&](bool exists) -> Result<void> {
-    if (exists != is_expected) {
+    if (!exists) {
       return make_error(ErrorCode::kConflict, "another process has deleted backup {} meanwhile",
                         id.format_text());
     }
@@ -41,10 +41,10 @@ Result<void> expect_record(const Repository& repository, BackupId id, Kind kind,
   });
 }
 
-/// The tombstone is read first, because it is deleted after the begin record.
+/// If this succeeds, any unlink_if_unused of the backup has yet to evaluate its condition.
 Result<void> check_not_condemned(const Repository& repository, BackupId id) {
-  return expect_record(repository, id, Kind::kTombstone, false).and_then([&] {
-    return expect_record(repository, id, Kind::kBegin, true);
+  return expect_record(repository, id, Kind::kPermit).and_then([&] {
+    return expect_record(repository, id, Kind::kBegin);
   });
 }
 
@@ -59,8 +59,7 @@ Result<void> begin_backup(const Repository& repository, const StoredBackup& back
         return store.put_object(get_record_key(backup.id, Kind::kBegin), to_byte_span(template_id));
       });
   // A collection deletes a permit without a begin record. This spares the upload in that case.
-  result =
-      result.and_then([&] { return expect_record(repository, backup.id, Kind::kPermit, true); });
+  result = result.and_then([&] { return expect_record(repository, backup.id, Kind::kPermit); });
   if (result && !template_id.empty()) {
     result = BackupId::parse_text(template_id).and_then([&](BackupId id) {
       return store.put_object(get_pin_prefix(id) + backup.id.format_text(), {});
@@ -69,9 +68,8 @@ Result<void> begin_backup(const Repository& repository, const StoredBackup& back
   if (!result || base == nullptr) {
     return result;
   }
-  return base->id.family == backup.id.family
-             ? expect_record(repository, base->id, Kind::kBegin, true)
-             : check_not_condemned(repository, base->id);
+  return base->id.family == backup.id.family ? expect_record(repository, base->id, Kind::kBegin)
+                                             : check_not_condemned(repository, base->id);
 }
 
 /// Deletes the pin of backup `id`, and then releases the template, if `record` names one.
@@ -85,9 +83,8 @@ Result<void> delete_pin(const Repository& repository, BackupId id, const std::st
       .and_then([&] { return release_template(repository, *template_id); });
 }
 
-/// Writes the tombstone, and then deletes the begin record if `is_still_unused`. Unless
-/// `needs_tombstone`, it also does so on a target that has no room for one.
-Result<void> unlink_if_unused(const Repository& repository, BackupId id, bool needs_tombstone,
+/// Deletes the permit, and then the begin record if `is_still_unused`. It needs no free space.
+Result<void> unlink_if_unused(const Repository& repository, BackupId id,
                               absl::FunctionRef<Result<bool>()> is_still_unused) {
   ObjectStore& store = repository.get_store();
   const std::string begin_key = get_record_key(id, Kind::kBegin);
@@ -102,18 +99,22 @@ Result<void> unlink_if_unused(const Repository& repository, BackupId id, bool ne
   if (is_full) {
     result = store.put_object(tombstone_key, {});
   }
-  if (!needs_tombstone && get_error_code(result) == ErrorCode::kNoSpace) {
-    result = {};
+  if (result || result.error().code == ErrorCode::kNoSpace) {
+    result = store.delete_object(get_record_key(id, Kind::kPermit));
   }
   return result.and_then(is_still_unused).and_then([&](bool is_unused) {
     if (!is_unused) {
       return Result<void>();
     }
-    return store.delete_object(begin_key).and_then([&] {
-      // A template whose tombstone does not fit remains, which must not stop this collection.
-      Result<void> unpinned = is_full ? delete_pin(repository, id, *begin) : Result<void>();
-      return get_error_code(unpinned) == ErrorCode::kNoSpace ? Result<void>() : unpinned;
-    });
+    return store.delete_object(begin_key).and_then(
+        [&] { return is_full ? delete_pin(repository, id, *begin) : Result<void>(); });
+  });
+}
+
+/// Keeps a complete backup, which another process may have used or reported as a success.
+Result<void> abort_backup(const Repository& repository, BackupId id) {
+  return unlink_if_unused(repository, id, [&] {
+    return repository.has_record(id, Kind::kManifest).map(std::logical_not());
   });
 }
 
@@ -145,9 +146,8 @@ Result<void> mark_packs(const Repository& repository, BackupId id, KeySet& visit
     return visit_index(repository, backup.manifest.root(), {enter_node, visit_leaf, forward});
   });
   // The backups that were based on a deleted one may be missing from the listing.
-  return result
-             ? result
-             : expect_record(repository, id, Kind::kBegin, true).and_then([&] { return result; });
+  return result ? result
+                : expect_record(repository, id, Kind::kBegin).and_then([&] { return result; });
 }
 
 /// The tombstone is deleted last, so that the next collection repeats an interrupted call.
@@ -218,17 +218,16 @@ Result<StoredBackup> write_backup(const Repository& repository, std::uint64_t fa
       .and_then([&] { return upload_content(repository, source, backup); })
       .and_then(
           [&] { return repository.write_record(backup.id, Kind::kManifest, backup.manifest); })
-      .and_then([&] { return expect_record(repository, backup.id, Kind::kPermit, true); })
-      .and_then([&] { return check_not_condemned(repository, backup.id); })
-      .map([&] {
-        // One that remains has no effect, and is deleted with the backup.
-        std::ignore =
-            repository.get_store().delete_object(get_record_key(backup.id, Kind::kPermit));
-        return backup;
-      })
       .or_else([&](const Error& /*error*/) {
         // If this fails too, the family's next backup repeats it.
-        std::ignore = unlink_backup(repository, backup.id);
+        std::ignore = abort_backup(repository, backup.id);
+      })
+      .and_then([&] { return check_not_condemned(repository, backup.id); })
+      .map([&] { return backup; })
+      .or_else([&](const Error& /*error*/) {
+        if (backup.manifest.is_template()) {
+          std::ignore = release_template(repository, backup.id);
+        }
       });
 }
 
@@ -261,8 +260,7 @@ Result<void> verify_records(const Repository& repository, const StoredBackup& ba
 }
 
 Result<void> unlink_backup(const Repository& repository, BackupId id) {
-  return unlink_if_unused(repository, id, /*needs_tombstone=*/false,
-                          [] { return Result<bool>(true); });
+  return unlink_if_unused(repository, id, [] { return Result<bool>(true); });
 }
 
 Result<void> abort_pending_backups(const Repository& repository, const BackupListing& listing,
@@ -271,13 +269,7 @@ Result<void> abort_pending_backups(const Repository& repository, const BackupLis
   for (const auto& entry : listing) {
     if (result && entry.second.is_pending() &&
         get_start_unix_milliseconds(entry.first) <= max_start_milliseconds) {
-      // Unlike a tombstone, the permit's deletion also reaches a writer on a full target.
-      result = unlink_if_unused(repository, entry.first, /*needs_tombstone=*/false, [&] {
-        return repository.get_store()
-            .delete_object(get_record_key(entry.first, Kind::kPermit))
-            .and_then([&] { return repository.has_record(entry.first, Kind::kManifest); })
-            .map(std::logical_not());
-      });
+      result = abort_backup(repository, entry.first);
     }
   }
   return result;
@@ -299,7 +291,7 @@ Result<void> release_template(const Repository& repository, BackupId id) {
       return backup || backup.error().code == ErrorCode::kNotFound ? Result<void>()
                                                                    : forward_error(backup);
     }
-    return unlink_if_unused(repository, id, /*needs_tombstone=*/true, is_unpinned)
+    return unlink_if_unused(repository, id, is_unpinned)
         .and_then([&] { return collect_garbage(repository, id.family); })
         .map([](bool /*is_collected*/) {});
   });

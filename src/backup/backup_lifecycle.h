@@ -12,7 +12,8 @@ namespace kobalt {
 
 /// Stores `source`, whose changes are relative to `base`, or to zeros without one. The base is in
 /// the same `family`, or else a template. Fails with kConflict if it is being deleted, or if
-/// another process has aborted this backup.
+/// another process has aborted this backup. A failure after the manifest's upload may leave the
+/// backup complete.
 Result<StoredBackup> write_backup(const Repository& repository, std::uint64_t family,
                                   proto::BackupManifest manifest, const StoredBackup* base,
                                   BackupSource& source);

@@ -188,6 +188,15 @@ class BackupLifecycleTest : public testing::Test {
     ASSERT_TRUE(collect_garbage(repository_, family));
   }
 
+  /// Like an abort that has listed each backup while it was pending.
+  void abort_with_outdated_listing(std::uint64_t family) {
+    BackupListing listing = repository_.list_records(family).value();
+    for (auto& [id, records] : listing) {
+      records.has_manifest = false;
+    }
+    ASSERT_TRUE(abort_pending_backups(repository_, listing));
+  }
+
   void check_listed_backups() {
     std::set<BackupId> missing_ids = confirmed_ids_;
     const auto check_backup = [&](const Result<StoredBackup>& backup) {
@@ -223,6 +232,9 @@ class BackupLifecycleTest : public testing::Test {
       prepare();
       const auto store = std::make_shared<MemoryStore>(objects_);
       store->interrupt_at(index, interruption);
+      if (refuses_puts_of_action_) {
+        store->refuse_puts();
+      }
       action(Repository(store, kKey));
       check_listed_backups();
       if (!store->was_interrupted()) {
@@ -242,6 +254,17 @@ class BackupLifecycleTest : public testing::Test {
     second_ = add_backup(repository_, &first_).value();
   }
 
+  /// Backs up a clone of each complete template, as a job does without the origin's lock.
+  void use_listed_templates() {
+    for (const auto& [id, records] :
+         BackupListing(repository_.list_records(kTemplateFamily).value())) {
+      if (records.is_complete()) {
+        first_ = repository_.read_manifest(id).value();
+        std::ignore = add_backup(repository_, &first_);
+      }
+    }
+  }
+
   void delete_all_backups() {
     for (const auto& [id, records] : BackupListing(repository_.list_records(kFamily).value())) {
       delete_backup(repository_, id);
@@ -256,6 +279,8 @@ class BackupLifecycleTest : public testing::Test {
   std::set<BackupId> confirmed_ids_;
   StoredBackup first_;
   StoredBackup second_;
+  /// See try_each_interleaving. The interruption finds room on the target.
+  bool refuses_puts_of_action_ = false;
 };
 
 TEST_F(BackupLifecycleTest, RandomDeletionsKeepTheOtherBackupsAndFinallyNoObject) {
@@ -407,6 +432,72 @@ TEST_F(BackupLifecycleTest, TemplateIsReleasedAndUsedAtOnce) {
                             return true;
                           });
   }
+}
+
+TEST_F(BackupLifecycleTest, TemplateIsUsedAtAnyRequestOfItsReleaseOnAFullTarget) {
+  refuses_puts_of_action_ = true;
+  try_each_interleaving([&] { prepare_clone(); },
+                        [&](const Repository& deleter) { delete_backup(deleter, second_.id); },
+                        [&] {
+                          use_listed_templates();
+                          return true;
+                        });
+}
+
+TEST_F(BackupLifecycleTest, FullTargetReleasesAnUnusedTemplate) {
+  prepare_clone();
+  const auto store = std::make_shared<MemoryStore>(objects_);
+  store->refuse_puts();
+  delete_backup(Repository(store, kKey), second_.id);
+  EXPECT_THAT(objects_, IsEmpty());
+}
+
+TEST_F(BackupLifecycleTest, FailingWriterKeepsATemplateThatIsInUse) {
+  try_each_interleaving([] {},
+                        [&](const Repository& writer) {
+                          std::ignore = add_backup(writer, nullptr, kTemplateFamily);
+                          ASSERT_TRUE(collect_garbage(repository_, kTemplateFamily));
+                        },
+                        [&] {
+                          use_listed_templates();
+                          abort_with_outdated_listing(kTemplateFamily);
+                          return true;
+                        });
+}
+
+// A job's next attempt reports the success of a complete backup that has its permit.
+TEST_F(BackupLifecycleTest, FailingWriterKeepsABackupThatAnotherAttemptHasReported) {
+  try_each_interleaving(
+      [] {}, [&](const Repository& writer) { std::ignore = add_backup(writer, nullptr); },
+      [&] {
+        for (const auto& [id, records] : BackupListing(repository_.list_records(kFamily).value())) {
+          if (records.is_complete() && records.has_permit) {
+            confirmed_ids_.insert(id);
+          }
+        }
+        abort_with_outdated_listing(kFamily);
+        return true;
+      });
+}
+
+// The template's manifest arrives before any request of the abort.
+TEST_F(BackupLifecycleTest, AbortOnAFullTargetKeepsATemplateThatIsInUse) {
+  refuses_puts_of_action_ = true;
+  Objects::node_type manifest;
+  try_each_interleaving(
+      [&] {
+        first_ = add_backup(repository_, nullptr, kTemplateFamily).value();
+        manifest = objects_.extract(get_record_key(first_.id, BackupRecordKind::kManifest));
+      },
+      [&](const Repository& full) {
+        ASSERT_TRUE(abort_pending_backups(full, repository_.list_records(kTemplateFamily).value()));
+        ASSERT_TRUE(collect_garbage(repository_, kTemplateFamily));
+      },
+      [&] {
+        objects_.insert(std::move(manifest));
+        use_listed_templates();
+        return true;
+      });
 }
 
 TEST_F(BackupLifecycleTest, VerificationNamesEachDamagedPack) {

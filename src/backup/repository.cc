@@ -180,6 +180,7 @@ Result<BackupListing> Repository::list_records(std::optional<std::uint64_t> fami
         BackupRecords& records = listing[*id];
         records.has_begin |= key == get_record_key(*id, BackupRecordKind::kBegin);
         records.has_manifest |= key == get_record_key(*id, BackupRecordKind::kManifest);
+        records.has_permit |= key == get_record_key(*id, BackupRecordKind::kPermit);
         records.has_tombstone |= key == get_record_key(*id, BackupRecordKind::kTombstone);
         records.has_bridge |= key == get_record_key(*id, BackupRecordKind::kBridge);
         records.keys.push_back(std::move(key));

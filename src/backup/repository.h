@@ -33,6 +33,7 @@ enum class BackupRecordKind : std::uint8_t { kBegin, kManifest, kTombstone, kBri
 struct BackupRecords {
   bool has_begin = false;
   bool has_manifest = false;
+  bool has_permit = false;
   bool has_tombstone = false;
   bool has_bridge = false;
   /// Includes the remains of interrupted uploads.

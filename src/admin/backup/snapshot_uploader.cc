@@ -97,7 +97,7 @@ Result<void> SnapshotUploader::consider_base(UploadPlan& plan, const proto::Snap
   const proto::BackupManifest& manifest = backup->manifest;
   const proto::BackupJob& job = attempt_.get_job();
   const bool is_same = manifest.snapshot_fingerprint() == get_fingerprint(plan.snapshot);
-  if (is_same && !records.has_tombstone && manifest.is_template() == plan.is_template &&
+  if (is_same && records.has_permit && manifest.is_template() == plan.is_template &&
       (plan.is_template || manifest.job_id() == job.job_id())) {
     plan.result = *backup;
     return {};
