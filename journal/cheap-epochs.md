@@ -97,7 +97,7 @@ machine they are 1.1 and 1.9 ms. **The goal of 0.5 ms is missed.** What remains,
 | Placement, progress and repair requests | 0.5 |
 | Five saves of a disk's record per epoch, for the rows and for votes, each of the whole record | 0.1 each on the main loop, and 0.1 to 0.2 on the disk's |
 | A heartbeat with a report of 32,768 partitions | Up to 1.5 |
-| A compaction of the view journal, which encodes the whole map, on all servers in the same epoch | 3.5 |
+| A compaction of the view journal, which encodes the whole map. It ran on all servers in the same epoch, and now follows 5 to 10 s later, at a different time on each. That gain is not measured. | 3.5 |
 | A client thread that was idle through many epochs gets the whole map | 12 |
 
 Spreading the first three over several turns needs a state in which the map is ahead of the copies' progress. The saves need another record format.
@@ -110,3 +110,4 @@ Spreading the first three over several turns needs a state in which the map is a
 | Announce the next delta, and tag writes to unchanged rows with both epochs | It keeps the promise, and would remove most refusals. It needs a new wire format and a delay before each activation. |
 | The delta inside the refusal | It saves one of two round trips, neither of which waits for a disk. |
 | One fetch per gateway | Each thread must still apply the delta to its own map, which is the larger cost. |
+| Begin more than one rebalance per two servers when moves end quickly | On 400 separate machines, 9,300 moves of 4 MB each took 90 s, at 210 per epoch. A full partition takes minutes, so only nearly empty clusters would gain. |

@@ -15,6 +15,8 @@ namespace {
 /// A compaction starts when the file has grown by this much, and by half.
 constexpr std::size_t kMinGrowthBytes = 256 * kKiB;
 constexpr Duration kPageInterval = std::chrono::milliseconds(20);
+/// A compaction encodes the whole map, and a series of epochs makes it due on all servers at once.
+constexpr std::chrono::milliseconds kMinMapCompactionDelay = std::chrono::seconds(5);
 constexpr Duration kRetryDelay = std::chrono::seconds(10);
 
 struct RecordHeader {
@@ -31,6 +33,12 @@ std::string encode_record(const proto::ViewRecord& record) {
   std::string bytes(sizeof(header), 0);
   std::memcpy(bytes.data(), &header, sizeof(header));
   return bytes + payload;
+}
+
+/// Returns a delay that outlasts most series of epochs, and differs from server to server.
+Duration select_map_compaction_delay(const proto::Registration& registration) {
+  const std::uint64_t hash = compute_content_hash(to_byte_span(registration.SerializeAsString()));
+  return kMinMapCompactionDelay + std::chrono::milliseconds(hash % kMinMapCompactionDelay.count());
 }
 
 }  // namespace
@@ -115,7 +123,9 @@ void ViewJournal::append_record(const proto::ViewRecord& record) {
   size_bytes_ += bytes.size();
   if (size_bytes_ - compacted_size_bytes_ > std::max(kMinGrowthBytes, compacted_size_bytes_ / 2) &&
       !compaction_timer_.is_pending()) {
-    continue_compaction({});
+    continue_compaction(record.update().map_update().empty()
+                            ? Duration()
+                            : select_map_compaction_delay(*registration_));
   }
   check_invariants();
 }

@@ -76,6 +76,26 @@ TEST_F(ViewJournalTest, IsCompleteAndBoundedDuringCompactions) {
   EXPECT_LT(std::filesystem::file_size(path_), 6 * initial_size_bytes);
 }
 
+TEST_F(ViewJournalTest, CompactionFollowsASeriesOfEpochs) {
+  MapHistory history;
+  history.install_map({.epoch = 1, .rows = {PartitionRow()}});
+  journal_.record_registration(registration_);
+  constexpr std::size_t kLabelBytes = 200;
+  constexpr std::size_t kEpochCount = 2000;
+  for (std::size_t count = 0; count < kEpochCount; ++count) {
+    MapDelta delta{.epoch = history.get_epoch() + 1};
+    delta.changed_servers[1] = {.address = "server", .host = std::string(kLabelBytes, 'h')};
+    ASSERT_TRUE(history.apply_delta(delta));
+    proto::ServerUpdate update;
+    update.set_map_update(history.encode_update(view_.get_epoch()));
+    ASSERT_TRUE(view_.apply_update(update));
+    scheduler_.run_for(1ms);
+  }
+  EXPECT_GT(std::filesystem::file_size(path_), kEpochCount * kLabelBytes);
+  scheduler_.run_for(10s);
+  EXPECT_LT(std::filesystem::file_size(path_), 10 * kLabelBytes);
+}
+
 TEST_F(ViewJournalTest, IgnoresAnIncompleteLastRecord) {
   advance_generations(10);
   journal_.record_registration(registration_);
