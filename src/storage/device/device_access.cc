@@ -16,6 +16,8 @@ namespace {
 
 /// Transferring this many unneeded blocks costs about as much as another device operation.
 constexpr std::uint64_t kMaxGapBlocks = 16;
+/// The same for a device without a queue, whose operation is only a system call.
+constexpr std::uint64_t kMaxMemoryGapBlocks = 2;
 constexpr std::uint64_t kMaxGroupBlocks = kBlocksPerChunk;
 /// With 32, scattered reads raised other volumes' p99 to 40 ms (journal/storage-engine.md).
 constexpr std::uint32_t kMaxRunningGroups = 8;
@@ -128,10 +130,10 @@ void DeviceAccess::read_verified(std::span<const BlockReference> references, Rea
 }
 
 void DeviceAccess::gather_groups(std::span<const BlockReference> references,
-                                 std::uint32_t running_blocks,
+                                 std::uint32_t running_blocks, BlockCheck check,
                                  absl::AnyInvocable<void(Buffer)> callback) {
   const ReadPointer read = make_read(references, {0, running_blocks});
-  read->check = [](std::uint32_t /*index*/, ByteSpan /*block*/) { return true; };
+  read->check = std::move(check);
   start_read(read, [callback = std::move(callback)](VerifiedBlocks blocks) mutable {
     callback(blocks.bad_blocks.empty() ? std::move(blocks.data) : Buffer());
   });
@@ -179,12 +181,13 @@ void DeviceAccess::start_attempt(const ReadPointer& read) {
 
 void DeviceAccess::read_next_groups(const ReadPointer& read) {
   const auto& blocks = read->blocks;
+  const std::uint64_t max_gap_blocks = has_queue() ? kMaxGapBlocks : kMaxMemoryGapBlocks;
   while (read->next_index < blocks.size() && read->running_group_count < kMaxRunningGroups &&
          read->running_blocks < read->limits.running_blocks) {
     const std::uint32_t first = read->next_index;
     std::uint32_t end = first + 1;
     while (end < blocks.size() && end - first < read->limits.running_blocks &&
-           blocks[end].get_address() <= blocks[end - 1].get_address() + 1 + kMaxGapBlocks &&
+           blocks[end].get_address() <= blocks[end - 1].get_address() + 1 + max_gap_blocks &&
            blocks[end].get_address() < blocks[first].get_address() + kMaxGroupBlocks) {
       ++end;
     }

@@ -90,19 +90,24 @@ class DeviceAccess {
                       }
                     });
   }
-  /// Like read_referenced, but with one attempt, and the caller checks the content. `callback` gets
-  /// an empty buffer if a block is unreadable.
-  template <typename Function>
-  void gather_unverified(std::span<const BlockReference> references, std::uint32_t running_blocks,
-                         Function callback) {
+  /// Like read_referenced, but with one attempt, and `check` is a BlockCheck that replaces the
+  /// references' checksums. `callback` gets an empty buffer if a block is unreadable or invalid.
+  template <typename Check, typename Function>
+  void gather_checked(std::span<const BlockReference> references, std::uint32_t running_blocks,
+                      Check check, Function callback) {
     if (!is_one_group(references, {0, running_blocks})) {
-      gather_groups(references, running_blocks, std::move(callback));
+      gather_groups(references, running_blocks, std::move(check), std::move(callback));
       return;
     }
     Buffer data = Buffer::allocate(references.size() * kBlockBytes);
     read_unverified(references.front().address, data,
-                    [data, callback = std::move(callback)](Result<void>&& result) mutable {
-                      callback(result ? std::move(data) : Buffer());
+                    [data, check, callback = std::move(callback)](Result<void>&& result) mutable {
+                      bool is_valid = result.has_value();
+                      for (std::uint32_t index = 0; is_valid && index < data.size() / kBlockBytes;
+                           ++index) {
+                        is_valid = check(index, get_block(data, index));
+                      }
+                      callback(is_valid ? std::move(data) : Buffer());
                     });
   }
   /// Counts a read that its caller has repeated with success.
@@ -143,7 +148,7 @@ class DeviceAccess {
   [[nodiscard]] static ReadPointer make_read(std::span<const BlockReference> references,
                                              ReadLimits limits);
   void gather_groups(std::span<const BlockReference> references, std::uint32_t running_blocks,
-                     absl::AnyInvocable<void(Buffer)> callback);
+                     BlockCheck check, absl::AnyInvocable<void(Buffer)> callback);
   /// Continues as read_verified would after one operation that has read all blocks into `data`.
   void continue_read(std::span<const BlockReference> references, ReadLimits limits,
                      const Buffer& data, Result<void> result, VerifiedCallback callback);

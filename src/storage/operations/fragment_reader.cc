@@ -110,8 +110,8 @@ struct FragmentReader::Read {
   BlockReference awaited_page;
   std::unique_ptr<Prefetch> prefetch;
   TimePoint prefetch_time;
-  /// Whether `references` have the check values of combine_check_values, and `fragment` has no
-  /// checksums yet.
+  /// Whether `references` have the check values of combine_check_values, and the checksums of
+  /// `fragment` are not computed yet.
   bool has_combined_checks = false;
   bool is_repeated = false;
   /// Of the entries that the ReadIndex has supplied to this read, or to the one that it repeats.
@@ -332,20 +332,14 @@ bool FragmentReader::capture_without_pages(Read& read, ChunkView& view) {
           kOmittedVersion);
     }
   }
+  read.fragment.checksums.resize(read.references.size());
   return true;
 }
 
-bool FragmentReader::verify_combined_checks(Read& read, const Buffer& data) const {
-  read.fragment.checksums.resize(read.references.size());
-  for (std::size_t index = 0; index < read.references.size(); ++index) {
-    const ByteSpan block = get_block(data, index);
-    const std::uint32_t checksum = read.fragment.checksums[index] = compute_crc32c(block);
-    if (combine_check_values(compute_block_hash(block, context_.state.superblock.format_id),
-                             checksum) != read.references[index].checksum) {
-      return false;
-    }
-  }
-  return true;
+bool FragmentReader::verify_combined_check(Read& read, std::uint32_t index, ByteSpan block) const {
+  const std::uint32_t checksum = read.fragment.checksums[index] = compute_crc32c(block);
+  return combine_check_values(compute_block_hash(block, context_.state.superblock.format_id),
+                              checksum) == read.references[index].checksum;
 }
 
 void FragmentReader::repeat_with_pages(std::unique_ptr<Read> read) {
@@ -382,7 +376,7 @@ void FragmentReader::read_when_durable(std::unique_ptr<Read> read) {
   if (read->is_cacheable()) {
     const auto is_valid = [&](const Buffer& data) {
       return read->has_combined_checks
-                 ? verify_combined_checks(*read, data)
+                 ? verify_combined_check(*read, 0, data.get_span())
                  : compute_crc32c(data.get_span()) == read->fragment.checksums.front();
     };
     if (std::optional<Buffer> data = context_.block_cache.find_block(
@@ -440,11 +434,15 @@ void FragmentReader::read_data(std::unique_ptr<Read> read) {
     return LatencySample{.latency = (context_.loop.get_time() - start_time) / step_count};
   };
   if (read->has_combined_checks) {
-    context_.device.gather_unverified(
-        references, max_running_blocks,
+    // A scattered block is checked when it is copied, while it is in the processor's cache.
+    const auto check = [this, &checked_read = *read](std::uint32_t index, ByteSpan block) {
+      return verify_combined_check(checked_read, index, block);
+    };
+    context_.device.gather_checked(
+        references, max_running_blocks, check,
         [this, take_sample, read = std::move(read)](Buffer&& data) mutable {
           read->sample = take_sample();
-          if (!data.empty() && verify_combined_checks(*read, data)) {
+          if (!data.empty()) {
             finish_read(*read, {std::move(data)});
           } else {
             repeat_with_pages(std::move(read));

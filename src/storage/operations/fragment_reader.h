@@ -46,8 +46,8 @@ class FragmentReader {
   void capture_blocks(Read& read) const;
   /// Returns false unless the ReadIndex has supplied a block, and suffices for all.
   bool capture_without_pages(Read& read, ChunkView& view);
-  /// Verifies `data` against the combined check values, and sets the fragment's checksums.
-  [[nodiscard]] bool verify_combined_checks(Read& read, const Buffer& data) const;
+  /// Verifies the block at `index` against its combined check value, and sets its checksum.
+  [[nodiscard]] bool verify_combined_check(Read& read, std::uint32_t index, ByteSpan block) const;
   void repeat_with_pages(std::unique_ptr<Read> read);
   void read_when_durable(std::unique_ptr<Read> read);
   void take_prefetched_data(std::unique_ptr<Read> read);
