@@ -12,13 +12,21 @@ namespace kobalt {
 /// Receives the events of one Stream. It may destroy the stream inside any of these calls.
 class StreamHandler {
  public:
+  static constexpr std::size_t kOutputSpaceBytes = std::size_t{256} << 10;
+
   virtual ~StreamHandler() = default;
 
   /// `bytes` is valid only during the call.
   virtual void handle_bytes(ByteSpan bytes) = 0;
+  /// Like handle_bytes, for bytes that were received together with those of the previous call.
+  virtual void handle_more_bytes(ByteSpan bytes) { handle_bytes(bytes); }
   /// Returns the memory to which the handler would copy the next bytes, if it knows that already.
-  /// The stream may produce them there, and pass that memory to handle_bytes.
-  virtual Buffer get_receive_space() { return {}; }
+  /// The stream may produce them there, and pass that memory to handle_bytes. It holds about
+  /// `pending_bytes` of input that it has not delivered yet.
+  virtual Buffer get_receive_space(std::size_t /*pending_bytes*/) { return {}; }
+  /// Follows Stream::request_output. Writes the next bytes to send to `space`, which has at least
+  /// kOutputSpaceBytes, and returns their size. Must neither use nor destroy the stream.
+  virtual std::size_t produce_output(std::span<std::byte> /*space*/) { return 0; }
   /// The connection failed or the peer closed it. No event follows.
   virtual void handle_close(const Error& error) = 0;
   /// The send queue became empty.
@@ -37,6 +45,10 @@ class Stream {
   virtual void send_bytes(ByteSpan bytes) = 0;
   /// Queues `buffer`, which must not be modified afterwards.
   virtual void send_buffer(Buffer buffer) = 0;
+  /// Has the handler's produce_output called once, when the send queue is empty and directly before
+  /// a send, so that its bytes are still in the processor's cache. handle_drain follows when they
+  /// are sent. Returns false if the stream does not support that.
+  virtual bool request_output() { return false; }
   /// Sends `bytes` at once if nothing is queued and the operating system accepts them, and
   /// otherwise drops them. Only the stream's destruction may follow. The handler is not called.
   virtual void send_final_bytes(ByteSpan /*bytes*/) {}

@@ -2,21 +2,15 @@
 
 #include <utility>
 
-#include "base/units.h"
 #include "io/socket_listener.h"
 #include "io/socket_stream.h"
 
 namespace kobalt {
-namespace {
-
-constexpr std::size_t kReceiveBufferBytes = 256 * kKiB;
-
-}  // namespace
 
 SocketNetwork::SocketNetwork(LinuxEventLoop& loop)
     : loop_(loop),
       // Zeroing makes it resident, so that no later burst changes the size of the process.
-      receive_buffer_(Buffer::allocate_zeroed(kReceiveBufferBytes)),
+      receive_buffer_(Buffer::allocate_zeroed(StreamHandler::kOutputSpaceBytes)),
       resolver_(std::make_shared<NameResolver>(loop, [](const std::string& address) {
         return resolve_address(address, NameLookup::kAllowed);
       })) {}

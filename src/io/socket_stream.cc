@@ -15,6 +15,8 @@ namespace {
 
 /// A caller's hello, its proof, and its two flights of the TLS handshake.
 constexpr std::uint8_t kSetupReceiveCount = 4;
+/// Copying fewer bytes costs less than another receive call for those that follow them.
+constexpr std::size_t kMinDirectReceiveBytes = std::size_t{32} << 10;
 
 Result<FileDescriptor> start_connection(const SocketAddress& address) {
   Result<FileDescriptor> socket = create_socket(address);
@@ -84,6 +86,14 @@ void SocketStream::send_buffer(Buffer buffer) {
   }
 }
 
+bool SocketStream::request_output() {
+  if (state_ != State::kClosed) {
+    is_output_requested_ = true;
+    schedule_flush();
+  }
+  return true;
+}
+
 void SocketStream::send_final_bytes(ByteSpan bytes) {
   if (state_ == State::kWritable && queue_.get_size_bytes() == 0) {
     ::send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
@@ -130,29 +140,58 @@ void SocketStream::flush_output() {
   if (state_ != State::kWritable) {
     return;
   }
-  if (queue_.get_size_bytes() == 0) {
+  const bool has_queued_bytes = queue_.get_size_bytes() > 0;
+  if (!has_queued_bytes && !is_output_requested_) {
     update_events();
     return;
   }
-  std::array<iovec, IOV_MAX> vectors;  // NOLINT(*-member-init): 16 KiB, of which few are used.
-  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = queue_.fill_vectors(vectors)};
-  const ssize_t sent_bytes = ::sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
-  if (sent_bytes >= 0) {
-    queue_.consume_bytes(sent_bytes);
-  } else if (!is_transient(errno) && keeps_input_) {
-    // epoll now reports a broken connection, which is read to its end.
-    ::shutdown(get_descriptor(), SHUT_RDWR);
-    queue_ = {};
-  } else if (!is_transient(errno)) {
-    close_with_error(make_system_error(ErrorCode::kUnavailable, "connection failed").value());
+  if (!(has_queued_bytes ? send_queued_bytes() : send_produced_bytes())) {
     return;
   }
   const bool is_drained = queue_.get_size_bytes() == 0;
   state_ = is_drained ? State::kWritable : State::kAwaitingWritable;
   update_events();
   if (is_drained) {
+    if (is_output_requested_) {
+      schedule_flush();
+    }
     handler_->handle_drain();
   }
+}
+
+bool SocketStream::send_queued_bytes() {
+  std::array<iovec, IOV_MAX> vectors;  // NOLINT(*-member-init): 16 KiB, of which few are used.
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = queue_.fill_vectors(vectors)};
+  const ssize_t sent_bytes = ::sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
+  if (sent_bytes < 0) {
+    return is_transient(errno) || handle_send_failure();
+  }
+  queue_.consume_bytes(sent_bytes);
+  return true;
+}
+
+bool SocketStream::send_produced_bytes() {
+  is_output_requested_ = false;
+  const std::span<std::byte> space = receive_buffer_.get_span();
+  const ByteSpan bytes = space.first(handler_->produce_output(space));
+  const ssize_t sent_bytes =
+      bytes.empty() ? 0 : ::send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (sent_bytes < 0 && !is_transient(errno)) {
+    return handle_send_failure();
+  }
+  queue_.append_bytes(bytes.subspan(std::max<ssize_t>(sent_bytes, 0)));
+  return true;
+}
+
+bool SocketStream::handle_send_failure() {
+  if (!keeps_input_) {
+    close_with_error(make_system_error(ErrorCode::kUnavailable, "connection failed").value());
+    return false;
+  }
+  // epoll now reports a broken connection, which is read to its end.
+  ::shutdown(get_descriptor(), SHUT_RDWR);
+  queue_ = {};
+  return true;
 }
 
 void SocketStream::connect_socket(const Result<SocketAddress>& address) {
@@ -194,7 +233,10 @@ ssize_t SocketStream::receive_and_check_sender(const Buffer& buffer) {
 
 void SocketStream::receive_bytes() {
   // The handler may destroy this stream, and keep reading the bytes.
-  Buffer buffer = receive_buffer_;
+  Buffer buffer = handler_->get_receive_space(0);
+  if (buffer.size() < kMinDirectReceiveBytes) {
+    buffer = receive_buffer_;
+  }
   if (get_receive_limit_) {
     buffer = buffer.slice(0, std::min(buffer.size(), get_receive_limit_()));
   }

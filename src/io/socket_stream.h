@@ -24,7 +24,8 @@ namespace kobalt {
 /// storm of connections delays no established one.
 class SocketStream final : public Stream, private DescriptorWatcher {
  public:
-  /// All streams of a loop may share one `receive_buffer`.
+  /// All streams of a loop may share one `receive_buffer`. It is also the space for
+  /// StreamHandler::produce_output.
   SocketStream(LinuxEventLoop& loop, Buffer receive_buffer);
 
   // Call one of these two, once. A failure arrives as handle_close.
@@ -45,6 +46,7 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
   void send_bytes(ByteSpan bytes) override;
   void send_buffer(Buffer buffer) override;
+  bool request_output() override;
   void send_final_bytes(ByteSpan bytes) override;
   [[nodiscard]] std::size_t get_queued_bytes() const override { return queue_.get_size_bytes(); }
   void set_receive_paused(bool is_paused) override;
@@ -70,6 +72,10 @@ class SocketStream final : public Stream, private DescriptorWatcher {
 
   void connect_socket(const Result<SocketAddress>& address);
   void start_watching(Result<FileDescriptor> socket, State state);
+  /// These three return false if that has closed the stream.
+  bool send_queued_bytes();
+  bool send_produced_bytes();
+  bool handle_send_failure();
   void receive_bytes();
   /// Like recv.
   ssize_t receive_and_check_sender(const Buffer& buffer);
@@ -81,6 +87,7 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   Buffer receive_buffer_;
   StreamHandler* handler_ = nullptr;
   State state_ = State::kResolving;
+  bool is_output_requested_ = false;
   bool is_receive_paused_ = false;
   bool keeps_input_ = false;
   bool should_postpone_failure_ = false;

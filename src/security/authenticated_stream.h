@@ -66,8 +66,10 @@ class AuthenticatedStream final : public Stream, private StreamHandler {
   };
 
   void handle_bytes(ByteSpan bytes) override;
-  Buffer get_receive_space() override {
-    return state_ == State::kAuthenticated ? handler_->get_receive_space() : Buffer();
+  /// Only `tls_` calls this, and so only while the stream is authenticated.
+  void handle_more_bytes(ByteSpan bytes) override { handler_->handle_more_bytes(bytes); }
+  Buffer get_receive_space(std::size_t pending_bytes) override {
+    return state_ == State::kAuthenticated ? handler_->get_receive_space(pending_bytes) : Buffer();
   }
   void handle_close(const Error& error) override { close_with_error(error); }
   void handle_drain() override;

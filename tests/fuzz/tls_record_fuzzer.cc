@@ -14,11 +14,14 @@ namespace {
 std::string decrypt_in_pieces(ConnectionSide side, std::string_view ciphertext,
                               std::size_t piece_bytes) {
   RecordLayer records(side, {}, create_openssl_cipher);
+  const Buffer space = Buffer::allocate(RecordLayer::kMinOutputBytes);
   std::string output;
   while (!ciphertext.empty()) {
     const std::string_view piece = ciphertext.substr(0, piece_bytes);
     ciphertext.remove_prefix(piece.size());
-    output += to_string_view(records.decrypt_records(to_byte_span(piece)).get_span());
+    for (ByteSpan input = to_byte_span(piece); !input.empty();) {
+      output += to_string_view(records.decrypt_records(input, space.get_span()));
+    }
   }
   return output.append(to_string_view(records.encrypt_final_alert().get_span()));
 }

@@ -41,7 +41,9 @@ auto encode_fields(Fields... fields) {
 /// Moves bytes from the front of `input` to the front of `destination`, and shrinks both.
 inline void transfer_bytes(ByteSpan& input, std::span<std::byte>& destination) {
   const std::size_t size_bytes = std::min(input.size(), destination.size());
-  copy_bytes(input.first(size_bytes), destination.data());
+  if (input.data() != destination.data()) {
+    copy_bytes(input.first(size_bytes), destination.data());
+  }
   input = input.subspan(size_bytes);
   destination = destination.subspan(size_bytes);
 }

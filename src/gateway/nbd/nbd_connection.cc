@@ -259,6 +259,13 @@ void Connection::handle_bytes(ByteSpan bytes) {
   resume_input();
 }
 
+Buffer Connection::get_receive_space(std::size_t /*pending_bytes*/) {
+  if (state_ != State::kWritePayload || !backlog_.empty()) {
+    return {};
+  }
+  return payload_.slice(payload_.size() - missing_bytes_.size(), missing_bytes_.size());
+}
+
 void Connection::handle_close(const Error& /*error*/) {
   if (is_admitted() && !has_disconnected_) {
     scan_for_disconnect();

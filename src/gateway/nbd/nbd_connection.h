@@ -151,6 +151,7 @@ class Connection final : private StreamHandler, private RequestSource {
   };
 
   void handle_bytes(ByteSpan bytes) override;
+  Buffer get_receive_space(std::size_t pending_bytes) override;
   void handle_close(const Error& error) override;
   void handle_drain() override;
   void handle_completion(const GuestRequest& block_request, Result<GuestReply> reply) override;

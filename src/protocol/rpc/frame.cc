@@ -129,6 +129,14 @@ Result<bool> FrameDecoder::decode_frame(ByteSpan& input, Frame& frame) {
   return true;
 }
 
+Buffer FrameDecoder::get_receive_space(std::size_t pending_bytes) {
+  if (!decoded_header_ || is_discarding_ || metadata_.filled_bytes < metadata_.size_bytes) {
+    return {};
+  }
+  data_.reserve_bytes(pending_bytes);
+  return data_.buffer.slice(data_.filled_bytes, data_.buffer.size() - data_.filled_bytes);
+}
+
 std::optional<PartialFrame> FrameDecoder::get_partial_frame() const {
   if (!decoded_header_) {
     return std::nullopt;
@@ -142,8 +150,8 @@ void FrameDecoder::discard_partial_frame() {
   metadata_.buffer = data_.buffer = {};
 }
 
-bool FrameDecoder::Section::fill_from(ByteSpan& input) {
-  const std::size_t required_bytes = std::min(size_bytes, filled_bytes + input.size());
+void FrameDecoder::Section::reserve_bytes(std::size_t pending_bytes) {
+  const std::size_t required_bytes = std::min(size_bytes, filled_bytes + pending_bytes);
   if (required_bytes > buffer.size()) {
     std::size_t capacity_bytes = size_bytes;
     while (capacity_bytes > kBlockBytes && capacity_bytes / kGrowthFactor >= required_bytes) {
@@ -153,6 +161,10 @@ bool FrameDecoder::Section::fill_from(ByteSpan& input) {
     std::copy_n(buffer.data(), filled_bytes, larger.data());
     buffer = std::move(larger);
   }
+}
+
+bool FrameDecoder::Section::fill_from(ByteSpan& input) {
+  reserve_bytes(input.size());
   fill_from_input(buffer.get_span(), filled_bytes, input);
   return filled_bytes == size_bytes;
 }

@@ -88,12 +88,9 @@ class FrameDecoder {
   /// `frame`, or false when `input` is exhausted. The decoder is unusable after an error.
   Result<bool> decode_frame(ByteSpan& input, Frame& frame);
 
-  /// Returns the allocated and unfilled part of the present frame's data.
-  [[nodiscard]] Buffer get_receive_space() const {
-    return data_.buffer.empty()
-               ? Buffer()
-               : data_.buffer.slice(data_.filled_bytes, data_.buffer.size() - data_.filled_bytes);
-  }
+  /// Returns the allocated and unfilled part of the present frame's data, if the data is next.
+  /// `pending_bytes` count as received.
+  [[nodiscard]] Buffer get_receive_space(std::size_t pending_bytes);
 
   [[nodiscard]] bool has_partial_frame() const { return header_filled_bytes_ > 0; }
   /// Returns nothing unless the present frame's header is complete.
@@ -104,6 +101,8 @@ class FrameDecoder {
  private:
   /// The metadata or the data of the current frame.
   struct Section {
+    /// Makes room for `pending_bytes` more, as far as they belong to the section.
+    void reserve_bytes(std::size_t pending_bytes);
     /// Both return whether the section is complete.
     bool fill_from(ByteSpan& input);
     bool skip_input(ByteSpan& input);

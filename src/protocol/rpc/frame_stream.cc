@@ -46,6 +46,15 @@ void FrameStream::set_receive_paused(bool is_paused) {
 
 void FrameStream::handle_bytes(ByteSpan bytes) {
   last_receive_time_ = loop_.get_time();
+  if (backlog_.empty()) {
+    is_overloaded_ = std::exchange(request_count_, 0) >
+                     (is_overloaded_ ? 2 * kOverloadBatchSize : kOverloadRequestCount);
+    batch_end_count_ = kOverloadBatchSize;
+  }
+  handle_more_bytes(bytes);
+}
+
+void FrameStream::handle_more_bytes(ByteSpan bytes) {
   if (state_ == State::kAwaitingHandshake &&
       fill_from_input(peer_handshake_, handshake_filled_bytes_, bytes)) {
     if (auto valid = validate_handshake(peer_handshake_, cluster_id_); !valid) {
@@ -58,8 +67,6 @@ void FrameStream::handle_bytes(ByteSpan bytes) {
     return;
   }
   if (backlog_.empty()) {
-    is_overloaded_ = std::exchange(request_count_, 0) >
-                     (is_overloaded_ ? 2 * kOverloadBatchSize : kOverloadRequestCount);
     deliver_frames(bytes);
   } else {
     backlog_.insert(backlog_.end(), bytes.begin(), bytes.end());
@@ -73,9 +80,8 @@ void FrameStream::handle_close(const Error& error) {
 
 void FrameStream::deliver_frames(ByteSpan bytes) {
   const auto token = lifetime_.get_token();
-  const std::size_t end_count = request_count_ + kOverloadBatchSize;
   while (!bytes.empty() && !token.expired()) {
-    if (is_paused_ || (is_overloaded_ && request_count_ >= end_count)) {
+    if (is_paused_ || (is_overloaded_ && request_count_ >= batch_end_count_)) {
       postpone_bytes(bytes);
       return;
     }
@@ -107,6 +113,7 @@ void FrameStream::deliver_backlog() {
     return;
   }
   stream_->set_receive_paused(false);
+  batch_end_count_ = request_count_ + kOverloadBatchSize;
   deliver_frames(std::exchange(backlog_, {}));
 }
 

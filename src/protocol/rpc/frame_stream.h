@@ -59,9 +59,11 @@ class FrameStream final : private StreamHandler {
   enum class State : std::uint8_t { kAwaitingHandshake, kEstablished, kFailed };
 
   void handle_bytes(ByteSpan bytes) override;
-  Buffer get_receive_space() override {
-    return backlog_.empty() && !is_paused_ && is_established() ? decoder_.get_receive_space()
-                                                               : Buffer();
+  void handle_more_bytes(ByteSpan bytes) override;
+  Buffer get_receive_space(std::size_t pending_bytes) override {
+    return backlog_.empty() && !is_paused_ && is_established()
+               ? decoder_.get_receive_space(pending_bytes)
+               : Buffer();
   }
   void handle_close(const Error& error) override;
   void handle_drain() override { handler_->handle_drain(); }
@@ -82,6 +84,8 @@ class FrameStream final : private StreamHandler {
   bool is_overloaded_ = false;
   /// The requests delivered from the bytes that were received last.
   std::size_t request_count_ = 0;
+  /// The `request_count_` at which an overloaded connection yields to the loop.
+  std::size_t batch_end_count_ = 0;
   TimePoint last_receive_time_ = TimePoint::min();
   Handshake peer_handshake_{};
   std::size_t handshake_filled_bytes_ = 0;

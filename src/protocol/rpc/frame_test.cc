@@ -60,6 +60,32 @@ TEST(FrameTest, ReassemblesFramesFromPiecesOfAnySize) {
   }
 }
 
+TEST(FrameTest, OffersSpaceForTheDataInProportionToThePendingBytes) {
+  Random random(1);
+  const std::string data = generate_text(random, 1U << 20);
+  const std::string encoded = encode_frame("metadata", data);
+  FrameDecoder decoder;
+  Frame frame;
+  ByteSpan input = to_byte_span(encoded).first(kExtendedHeaderBytes + 4);
+  ASSERT_FALSE(decoder.decode_frame(input, frame).value());
+  EXPECT_TRUE(decoder.get_receive_space(data.size()).empty());
+
+  input = to_byte_span(encoded).subspan(kExtendedHeaderBytes + 4, 4 + 100);
+  ASSERT_FALSE(decoder.decode_frame(input, frame).value());
+  EXPECT_LE(decoder.get_receive_space(100).size(), kBlockBytes);
+  FrameDecoder discarding_decoder = decoder;
+  discarding_decoder.discard_partial_frame();
+  EXPECT_TRUE(discarding_decoder.get_receive_space(data.size()).empty());
+
+  const Buffer space = decoder.get_receive_space(data.size() / 16);
+  ASSERT_EQ(space.size(), data.size() - 100);
+  copy_bytes(to_byte_span(data).subspan(100), space.data());
+  input = space.get_span();
+  ASSERT_TRUE(decoder.decode_frame(input, frame).value());
+  EXPECT_EQ(frame.message.data.data() + 100, space.data());
+  EXPECT_TRUE(to_string_view(frame.message.data.get_span()) == data);
+}
+
 TEST(FrameTest, NeverDeliversFrameWithFlippedBitInHeaderOrMetadata) {
   const std::string original = encode_frame("metadata", "", ClusterVersion::kVersion1);
   for (std::size_t bit_index = 0; bit_index < 8 * original.size(); ++bit_index) {

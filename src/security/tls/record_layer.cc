@@ -39,11 +39,15 @@ std::size_t parse_big_endian(ByteSpan bytes) {
 
 }  // namespace
 
-Buffer RecordLayer::encrypt_records(SendQueue& plaintext, std::size_t max_bytes) {
+std::size_t RecordLayer::get_max_ciphertext_bytes(std::size_t plaintext_bytes) {
+  const std::size_t record_count = (plaintext_bytes + kMaxPlaintextBytes - 1) / kMaxPlaintextBytes;
+  return plaintext_bytes + ((record_count + 1) * kOverheadBytes) + kKeyUpdate.size();
+}
+
+std::size_t RecordLayer::encrypt_records(SendQueue& plaintext, std::size_t max_bytes,
+                                         std::span<std::byte> output) {
   std::size_t remaining_bytes = std::min(max_bytes, plaintext.get_size_bytes());
-  const std::size_t record_count = (remaining_bytes + kMaxPlaintextBytes - 1) / kMaxPlaintextBytes;
-  const Buffer output =
-      Buffer::allocate(remaining_bytes + ((record_count + 1) * kOverheadBytes) + kKeyUpdate.size());
+  KOBALT_CHECK(get_max_ciphertext_bytes(remaining_bytes) <= output.size());
   std::size_t output_bytes = 0;
   if (std::exchange(is_update_requested_, false) || sender_.get_record_count() >= kRecordsPerKey) {
     output_bytes = encrypt_record(std::array{ByteSpan(kKeyUpdate)}, output.data());
@@ -58,7 +62,7 @@ Buffer RecordLayer::encrypt_records(SendQueue& plaintext, std::size_t max_bytes)
     plaintext.consume_bytes(record_bytes);
     remaining_bytes -= record_bytes;
   }
-  return output.slice(0, output_bytes);
+  return output_bytes;
 }
 
 std::size_t RecordLayer::encrypt_record(std::span<const ByteSpan> pieces, std::byte* output) {
@@ -86,11 +90,9 @@ Buffer RecordLayer::encrypt_final_alert() {
   return output;
 }
 
-Buffer RecordLayer::decrypt_records(ByteSpan input, Buffer space) {
-  const std::size_t max_bytes = partial_bytes_ + input.size();
-  const Buffer output = space.size() >= max_bytes ? std::move(space) : Buffer::allocate(max_bytes);
+ByteSpan RecordLayer::decrypt_records(ByteSpan& input, std::span<std::byte> output) {
   std::size_t output_bytes = 0;
-  while (!input.empty() && !close_reason_) {
+  while (!input.empty() && !close_reason_ && output.size() - output_bytes >= kMinOutputBytes) {
     if (const ByteSpan record = take_record(input); !record.empty()) {
       output_bytes += decrypt_record(record, output.data() + output_bytes);
     }
@@ -98,7 +100,10 @@ Buffer RecordLayer::decrypt_records(ByteSpan input, Buffer space) {
   if (partial_bytes_ == 0) {
     partial_record_ = {};
   }
-  return output.slice(0, output_bytes);
+  if (close_reason_) {
+    input = {};
+  }
+  return output.first(output_bytes);
 }
 
 std::size_t RecordLayer::parse_record_size(ByteSpan bytes) {

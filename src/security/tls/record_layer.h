@@ -26,6 +26,8 @@ struct TrafficSecrets {
 class RecordLayer {
  public:
   static constexpr std::size_t kMaxPlaintextBytes = 1 << 14;
+  /// The largest record's data and content type.
+  static constexpr std::size_t kMinOutputBytes = kMaxPlaintextBytes + 1;
   /// Far below the 2^24.5 records that one AES-GCM key may encrypt.
   static constexpr std::uint64_t kRecordsPerKey = 1 << 14;
 
@@ -35,13 +37,17 @@ class RecordLayer {
         sender_(secrets.send_secret, create_cipher),
         receiver_(secrets.receive_secret, create_cipher) {}
 
-  /// Removes up to `max_bytes` from `plaintext`, and returns their records.
-  Buffer encrypt_records(SendQueue& plaintext, std::size_t max_bytes);
+  /// Returns the size of an output in which encrypt_records has room for `plaintext_bytes`.
+  static std::size_t get_max_ciphertext_bytes(std::size_t plaintext_bytes);
+  /// Removes up to `max_bytes` from `plaintext`, writes their records to `output`, and returns the
+  /// records' size.
+  std::size_t encrypt_records(SendQueue& plaintext, std::size_t max_bytes,
+                              std::span<std::byte> output);
 
-  /// Returns the application data of the records that the untrusted `input` completes, up to the
-  /// first alert or invalid record. All input after that is ignored. The result is a prefix of
-  /// `space` if all of it fits there; the rest of `space` is then undefined.
-  Buffer decrypt_records(ByteSpan input, Buffer space = {});
+  /// Consumes the untrusted `input` while at least kMinOutputBytes of `output` are unused. Returns
+  /// the application data of the completed records, which is a prefix of `output`; the rest is then
+  /// undefined. All input after the first alert or invalid record is consumed and ignored.
+  ByteSpan decrypt_records(ByteSpan& input, std::span<std::byte> output);
   /// Set once an alert or an invalid record has ended the input.
   [[nodiscard]] const std::optional<Error>& get_close_reason() const { return close_reason_; }
 

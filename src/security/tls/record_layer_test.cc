@@ -44,9 +44,10 @@ class RecordLayerTest : public testing::TestWithParam<CipherFactory> {
       text.remove_prefix(piece.size());
     }
     while (queue.get_size_bytes() > 0) {
-      const Buffer output = records->encrypt_records(queue, generate_size());
+      const std::size_t max_bytes = generate_size();
+      const Buffer output = Buffer::allocate(RecordLayer::get_max_ciphertext_bytes(max_bytes));
       BIO_write(SSL_get_rbio(peer.get_connection()), output.data(),
-                static_cast<int>(output.size()));
+                static_cast<int>(records->encrypt_records(queue, max_bytes, output.get_span())));
     }
     std::size_t filled_bytes = 0;
     std::size_t size_bytes = 0;
@@ -64,13 +65,22 @@ class RecordLayerTest : public testing::TestWithParam<CipherFactory> {
     return drain_bio(SSL_get_wbio(peer.get_connection()));
   }
 
+  std::string decrypt_all(std::string_view ciphertext) {
+    std::string text;
+    for (ByteSpan input = to_byte_span(ciphertext); !input.empty();) {
+      const Buffer space = Buffer::allocate(RecordLayer::kMinOutputBytes + generate_size() - 1);
+      text += to_string_view(records->decrypt_records(input, space.get_span()));
+    }
+    return text;
+  }
+
   /// Returns the text that was delivered before any error.
   std::string decrypt_in_pieces(std::string_view ciphertext) {
     std::string text;
     while (!ciphertext.empty()) {
       const std::string_view piece = ciphertext.substr(0, generate_size());
       ciphertext.remove_prefix(piece.size());
-      text += to_string_view(records->decrypt_records(to_byte_span(piece)).get_span());
+      text += decrypt_all(piece);
     }
     return text;
   }
@@ -151,14 +161,17 @@ TEST_P(RecordLayerTest, DeliversNoAlteredRepeatedOrReorderedRecord) {
   }
 }
 
-TEST_P(RecordLayerTest, DecryptsIntoTheGivenSpaceOnlyIfTheInputFits) {
-  const std::string text = generate_text(40'000);
-  for (const bool does_fit : {true, false}) {
+TEST_P(RecordLayerTest, DecryptsOnlyWhileTheOutputHasRoomForAnyRecord) {
+  constexpr std::size_t kRecordBytes = RecordLayer::kMaxPlaintextBytes;
+  for (const std::size_t output_bytes : {kRecordBytes, 2 * kRecordBytes, 2 * kRecordBytes + 1}) {
+    const std::string text = generate_text(3 * kRecordBytes);
     const std::string ciphertext = encrypt_with_openssl(text);
-    const Buffer space = Buffer::allocate(does_fit ? ciphertext.size() : text.size());
-    const Buffer output = records->decrypt_records(to_byte_span(ciphertext), space);
-    EXPECT_EQ(to_string_view(output.get_span()), text);
-    EXPECT_EQ(output.data() == space.data(), does_fit);
+    const Buffer space = Buffer::allocate(output_bytes);
+    ByteSpan input = to_byte_span(ciphertext);
+    const ByteSpan output = records->decrypt_records(input, space.get_span());
+    EXPECT_EQ(output.data(), space.data());
+    EXPECT_EQ(output.size(), (output_bytes - 1) / kRecordBytes * kRecordBytes);
+    EXPECT_TRUE(std::string(to_string_view(output)) + decrypt_all(to_string_view(input)) == text);
   }
 }
 
@@ -166,7 +179,7 @@ TEST_P(RecordLayerTest, DeliversTheDataBeforeCloseNotify) {
   std::string ciphertext = encrypt_with_openssl("last");
   SSL_shutdown(peer.get_connection());
   ciphertext += drain_bio(SSL_get_wbio(peer.get_connection())) + "ignored";
-  EXPECT_EQ(to_string_view(records->decrypt_records(to_byte_span(ciphertext)).get_span()), "last");
+  EXPECT_EQ(decrypt_all(ciphertext), "last");
   EXPECT_EQ(get_close_message(), "connection closed by the peer");
 }
 

@@ -1,13 +1,14 @@
 #include "security/tls/tls_stream.h"
 
+#include <algorithm>
+#include <array>
 #include <functional>
 #include <utility>
 
 namespace kobalt {
 namespace {
 
-/// With the records' overhead this fits a pooled buffer of 256 KiB, which is still in the
-/// processor's cache when the kernel copies it.
+/// With the records' overhead this fits StreamHandler::kOutputSpaceBytes.
 constexpr std::size_t kMaxFlushBytes = 15 * RecordLayer::kMaxPlaintextBytes;
 /// Beyond this, the requests that follow a caller's handshake wait in the socket.
 constexpr std::size_t kMaxHandshakeInputBytes = 4096;
@@ -57,13 +58,30 @@ void TlsStream::handle_bytes(ByteSpan bytes) {
     }
     return;
   }
-  const Buffer plaintext = records_->decrypt_records(bytes, handler_->get_receive_space());
-  if (const std::optional<Error>& reason = records_->get_close_reason()) {
-    loop_.defer_task(lifetime_.guard([this, error = *reason] { handle_close(error); }));
+  deliver_records(bytes);
+}
+
+void TlsStream::deliver_records(ByteSpan input) {
+  const auto token = lifetime_.get_token();
+  // It takes one full record or several small ones, so the handler sees a large frame's header
+  // before the frame's other records are decrypted.
+  std::array<std::byte, 2 * RecordLayer::kMaxPlaintextBytes> local_space;  // NOLINT(*-member-init)
+  for (bool is_first = true; !input.empty() && !token.expired() && !is_closed_;) {
+    const Buffer space = handler_->get_receive_space(input.size());
+    const ByteSpan plaintext = records_->decrypt_records(
+        input, space.size() >= RecordLayer::kMinOutputBytes ? space.get_span() : local_space);
+    if (const std::optional<Error>& reason = records_->get_close_reason()) {
+      loop_.defer_task(lifetime_.guard([this, error = *reason] { handle_close(error); }));
+    }
+    if (!plaintext.empty()) {
+      std::exchange(is_first, false) ? handler_->handle_bytes(plaintext)
+                                     : handler_->handle_more_bytes(plaintext);
+    }
   }
-  if (!plaintext.empty()) {
-    handler_->handle_bytes(plaintext.get_span());
-  }
+}
+
+std::size_t TlsStream::produce_output(std::span<std::byte> space) {
+  return is_closed_ ? 0 : records_->encrypt_records(plaintext_, kMaxFlushBytes, space);
 }
 
 void TlsStream::handle_close(const Error& error) {
@@ -108,7 +126,7 @@ void TlsStream::finish_handshake_step(Result<TlsHandshake::Step> step) {
 }
 
 void TlsStream::schedule_flush() {
-  if (!std::exchange(is_flush_scheduled_, true)) {
+  if (!is_closed_ && !transport_.request_output() && !std::exchange(is_flush_scheduled_, true)) {
     loop_.defer_task(lifetime_.guard([this] { flush_plaintext(); }));
   }
 }
@@ -117,7 +135,9 @@ void TlsStream::flush_plaintext() {
   is_flush_scheduled_ = false;
   // Otherwise handle_drain continues.
   if (!is_closed_ && transport_.get_queued_bytes() < kMaxFlushBytes) {
-    transport_.send_buffer(records_->encrypt_records(plaintext_, kMaxFlushBytes));
+    const Buffer output = Buffer::allocate(RecordLayer::get_max_ciphertext_bytes(
+        std::min(plaintext_.get_size_bytes(), kMaxFlushBytes)));
+    transport_.send_buffer(output.slice(0, produce_output(output.get_span())));
   }
 }
 

@@ -36,13 +36,16 @@ class TlsStream final : public Stream, public StreamHandler {
   [[nodiscard]] bool is_peer_closed() const override { return transport_.is_peer_closed(); }
 
   void handle_bytes(ByteSpan bytes) override;
+  std::size_t produce_output(std::span<std::byte> space) override;
   void handle_close(const Error& error) override;
   void handle_drain() override;
 
  private:
   void submit_handshake_step();
   void finish_handshake_step(Result<TlsHandshake::Step> step);
+  void deliver_records(ByteSpan input);
   void schedule_flush();
+  /// For a transport without Stream::request_output.
   void flush_plaintext();
 
   EventLoop& loop_;
