@@ -91,3 +91,4 @@ to the compilers.
 When a received piece lies within a large frame, the record layer decrypts it into that frame's buffer, which saves one copy. A prototype
 that did so for each record gained 11% at 1 MiB reads. Delivering each record separately would have changed the batch sizes from which
 `FrameStream` infers an overload, so only a piece that fits entirely takes this path. This variant's gain was not measured alone.
+[Decrypting record by record](cost-per-byte.md) has replaced it.

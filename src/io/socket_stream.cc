@@ -237,8 +237,10 @@ void SocketStream::receive_bytes() {
   if (buffer.size() < kMinDirectReceiveBytes) {
     buffer = receive_buffer_;
   }
-  if (get_receive_limit_) {
-    buffer = buffer.slice(0, std::min(buffer.size(), get_receive_limit_()));
+  const std::size_t limit_bytes = get_receive_limit_ ? get_receive_limit_() : SIZE_MAX;
+  const std::size_t max_bytes = std::min(receive_buffer_.size(), limit_bytes);
+  if (buffer.size() > max_bytes) {
+    buffer = buffer.slice(0, max_bytes);
   }
   const ssize_t size_bytes = other_sender_handler_
                                  ? receive_and_check_sender(buffer)
