@@ -116,8 +116,24 @@ in a server, of 13.4 in all. Then all servers and monitors lost power under load
 | Every partition is healthy | 28 s |
 
 Every read during the run, and a final read of all 756 volumes, returned the acknowledged data. The last were waiting for one starved server:
-the others of its site had recovered after 10 s, but those of the other sites, which share partitions with it, needed 16 to 24 s. After a crash of all three
-machines, a partition [needs all its copies](../docs/reference/guarantees.md#waiting-for-a-dead-server).
+the others of its site had recovered after 10 s, but those of the other sites, which share partitions with it, needed 16 to 24 s. After a machine's crash,
+a partition [waits for its other members](../docs/reference/guarantees.md#waiting-for-a-dead-server).
+
+## The cause that we fixed: a busy server paced its own recovery
+
+The starved server's 300 partitions recovered at 3 to 7 a second. That is the bound of `ComparisonPacer`: 2 s between comparisons, or 0.25 s on an open
+connection. Its interval grew with the lateness of the server's timers, times the size of the *cluster*. That suits 1,000 servers on one machine, for which
+it [was made](bug-hang-114-mass-restart.md). But one busy machine among 400 could take 365 peers × 2 s, or 12 minutes, to compare its copies. The factor is now the number of
+servers with the same host label or IP address, so a server with its own machine is not paced, and a development cluster is paced as before.
+
+| 100 servers with separate loopback addresses; one restarts, and is stopped for 4 ms of every 8 | Three restarts, until it has recovered |
+|---|--:|
+| 9851286 | 9.5, 8.2 and 10.5 s |
+| Paced by colocated servers | 1.1, 1.0 and 2.2 s |
+
+The machine was busy with compilers. We then repeated the power loss once with this change, on other virtual machines, of which one again lost a core.
+The longest I/O took 11 s instead of 18, every partition was healthy 12 s after the restart instead of 28, and all data was read back. Other machines and
+other commits may account for part of that. The run at 400 servers was not repeated.
 
 ## What went wrong in the measurement
 

@@ -5,20 +5,26 @@
 #include <functional>
 
 #include "io/timer.h"
+#include "placement/cluster_map.h"
 
 namespace kobalt {
+
+/// Returns how many servers have the host label or the IP address of `server_id`, which is one of
+/// them. They share its cores. Returns 0 if the map does not have it.
+[[nodiscard]] std::size_t count_colocated_servers(const ClusterMap& map, ServerId server_id);
 
 /// Spaces the comparisons of a server by how late its timers fire, which shows how busy its cores
 /// are. After a restart or an epoch, every server of a large cluster connects to hundreds of peers.
 /// Where they share cores, the handshakes would otherwise time out and be repeated without end.
 ///
-/// The interval grows with the number of servers and the square of the lateness, so the load
-/// settles below what the cores can carry. Peers that do not answer have no effect on it. The
+/// The interval grows with the number of colocated servers and the square of the lateness, so the
+/// load settles below what the cores can carry. Peers that do not answer have no effect on it. The
 /// kernel favours threads that mostly sleep, so the monitors starve first: their delay multiplies
 /// it. Monitors that are silent although the cores have idle time are dead or cut off instead.
 class ComparisonPacer {
  public:
-  /// Clusters of up to this size are not paced.
+  /// A machine with up to this many servers is not paced, however busy it is. Their handshakes
+  /// take seconds, and guests may be waiting for their recovery.
   static constexpr std::size_t kMaxUnpacedServers = 16;
 
   /// `resume_handler` runs whenever an interval has ended.
@@ -29,7 +35,7 @@ class ComparisonPacer {
 
   [[nodiscard]] bool is_ready() const { return !timer_.is_pending(); }
   /// Starts the interval that follows a comparison. Requires is_ready().
-  void record_comparison(std::size_t server_count, bool needs_handshake);
+  void record_comparison(std::size_t colocated_server_count, bool needs_handshake);
 
  private:
   /// Returns how long the heartbeat that follows the last reply has been unanswered.

@@ -1,5 +1,6 @@
 #include "server/repair/comparison_pacer.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "sim/simulated_loop.h"
@@ -50,6 +51,33 @@ class ComparisonPacerTest : public testing::Test {
 TEST_F(ComparisonPacerTest, SmallClusterIsNotPaced) {
   pacer.record_comparison(ComparisonPacer::kMaxUnpacedServers, true);
   EXPECT_TRUE(pacer.is_ready());
+}
+
+TEST_F(ComparisonPacerTest, ServerWithItsOwnMachineIsNotPacedInALargeCluster) {
+  ClusterMap map;
+  for (ServerId server_id = 1; server_id <= kServerCount; ++server_id) {
+    map.servers[server_id] = {
+        .address = fmt::format("10.0.{}.{}:7401", server_id / 256, server_id % 256),
+        .host = fmt::format("host-{}", server_id)};
+  }
+  measure_settled_interval(1s);
+  pacer.record_comparison(count_colocated_servers(map, 1), true);
+  EXPECT_TRUE(pacer.is_ready());
+}
+
+TEST(ColocatedServersTest, HaveTheSameHostLabelOrIpAddress) {
+  ClusterMap map;
+  map.servers = {{1, {.address = "10.0.0.1:7401", .host = "first"}},
+                 {2, {.address = "10.0.0.1:7402", .host = "second"}},
+                 {3, {.address = "10.0.0.3:7401", .host = "first"}},
+                 {4, {.address = "10.0.0.11:7401", .host = "third"}},
+                 {5, {.address = "[fd00::1]:7401", .host = "fourth"}},
+                 {6, {.address = "[fd00::1]:7402", .host = "fifth"}},
+                 {7, {}}};
+  EXPECT_EQ(count_colocated_servers(map, 1), 3);
+  EXPECT_EQ(count_colocated_servers(map, 4), 1);
+  EXPECT_EQ(count_colocated_servers(map, 5), 2);
+  EXPECT_EQ(count_colocated_servers(map, 8), 0);
 }
 
 TEST_F(ComparisonPacerTest, StartsSlowlyAndSpeedsUpOnIdleCores) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/mutation.h"
 #include "placement/stable_hash.h"
@@ -199,7 +200,7 @@ void RepairScheduler::start_comparisons() {
       source.is_comparing = true;
       ++comparison_count_;
       const bool needs_handshake = context_.peers.needs_handshake(source_id);
-      pacer_.record_comparison(context_.view.get_map().servers.size(),
+      pacer_.record_comparison(get_colocated_server_count(),
                                needs_handshake || context_.peers.is_silent(source_id));
       const std::size_t cost = 1 + (get_batch_size(source_id, source) / kPartitionsPerBlock) +
                                (needs_handshake ? kHandshakeCost : 0);
@@ -211,6 +212,14 @@ void RepairScheduler::start_comparisons() {
   if (next_start_time != TimePoint::max()) {
     start_timer_.start(next_start_time - now, [this] { dispatch_work(); });
   }
+}
+
+std::size_t RepairScheduler::get_colocated_server_count() {
+  if (const ClusterMap& map = context_.view.get_map();
+      std::exchange(colocated_count_epoch_, map.epoch) != map.epoch) {
+    colocated_server_count_ = count_colocated_servers(map, context_.options.server_id);
+  }
+  return colocated_server_count_;
 }
 
 std::size_t RepairScheduler::get_batch_size(ServerId source_id, const Source& source) const {

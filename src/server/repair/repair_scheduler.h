@@ -116,6 +116,7 @@ class RepairScheduler {
   /// Takes a batch from the source's queue.
   void start_comparison(ServerId source_id);
   void end_comparison(ServerId source_id);
+  [[nodiscard]] std::size_t get_colocated_server_count();
   [[nodiscard]] std::size_t get_batch_size(ServerId source_id, const Source& source) const;
   void compare_digests(std::vector<Merge> merges, std::vector<Digest> own_digests);
   void finish_comparison(const std::vector<Merge>& merges, const std::vector<Digest>& own_digests,
@@ -143,6 +144,9 @@ class RepairScheduler {
   /// Sources take turns in the order of their ids.
   ServerId last_compared_source_id_;
   ComparisonPacer pacer_;
+  /// Counted once per epoch.
+  std::size_t colocated_server_count_ = 0;
+  Epoch colocated_count_epoch_ = 0;
   /// Indexed by Priority.
   std::array<std::size_t, kPriorityCount> transfer_counts_{};
   /// The sum of the sizes of the sources' transfer queues, also by Priority.
