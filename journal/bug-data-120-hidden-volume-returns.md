@@ -15,4 +15,5 @@
 | Hide every volume whose layer map drops its top layer | No. A rollback does that too. |
 | A flag in the servers' generation table | It needs a field in the table, its journal and the disk record, and says no more than the layer id. |
 
-**Tests.** `test_deletions_outlast_their_archives_and_a_restart_of_every_server`, and `Recovery*` and `RepeatedDeletion*` of `HiddenOriginsTest`.
+**Tests.** `test_deletions_outlast_their_archives_and_a_restart_of_every_server`, `Recovery*` and `RepeatedDeletion*` of `HiddenOriginsTest`,
+and the scenario `recover_without_deletion_of_origin` with the mutation `recovery_restores_hidden_volume`.

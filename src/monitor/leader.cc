@@ -232,7 +232,8 @@ Result<std::string> Leader::handle_heartbeat(proto::HeartbeatRequest request,
   disk_policy_.add_forgotten_copies(*server_id, reply);
   *reply.mutable_disk_orders() = disk_policy_.build_orders(
       *server_id, view.draining_partitions.empty() ? nullptr : plans_.get_assignment());
-  if (std::optional<proto::KeyOrders> orders = key_custody_.build_orders(*server_id)) {
+  if (std::optional<proto::KeyOrders> orders =
+          key_custody_.build_orders(*server_id, pipeline_.is_established())) {
     *reply.mutable_disk_orders()->mutable_keys() = std::move(*orders);
   }
   loss_acceptance_.amend_orders(*server_id, *reply.mutable_disk_orders());

@@ -107,6 +107,54 @@ void replace_every_boot_device(Scheduler& scheduler) {
   }
 }
 
+/// The only archive that survives etcd is from before the replacement.
+void recover_across_recovery_key_replacement(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_encrypted_parameters(scheduler, 3));
+  Cluster& cluster = simulation.cluster;
+  const std::string public_key = derive_recovery_public_key(Secret{std::byte{7}});
+  const auto is_sealed_to_new_key = [&](ServerNode& server) {
+    return std::ranges::all_of(server.get_key_store()->files, [&](const auto& entry) {
+      proto::KeyFile file;
+      return !file.ParseFromString(entry.second) || file.disk_key().empty() ||
+             file.sealed().recovery_public_key() == public_key;
+    });
+  };
+  const auto do_first_servers_have_new_key = [&] {
+    return is_sealed_to_new_key(cluster.get_server(1)) &&
+           is_sealed_to_new_key(cluster.get_server(2));
+  };
+  scheduler.run_for(5s);
+  cluster.get_server(3).lose_power();
+  proto::SetDiskEncryptionRequest request;
+  request.mutable_encryption()->set_recovery_public_key(public_key);
+  request.set_replaces_recovery_key(true);
+  cluster.get_operator().execute_request(kSetDiskEncryption, request);
+  cluster.wait_until("the running servers have the new key", do_first_servers_have_new_key);
+
+  std::ranges::for_each(cluster.get_servers(), &Node::lose_power);
+  cluster.get_etcd().restore_entries({});
+  cluster.get_server(3).start_process();
+  require_condition(confirm_recovery(simulation, true).was_recovered(), "the archive is used");
+  simulation.remove_faults();
+  for (Duration elapsed{}; elapsed < 30s; elapsed += 100ms) {
+    require_condition(do_first_servers_have_new_key(),
+                      "no key is sealed to the replaced key again");
+    scheduler.run_for(100ms);
+  }
+  cluster.wait_until("the monitors and server 3 have the new key", [&] {
+    return read_etcd_state(simulation).get_disk_encryption().recovery_public_key() == public_key &&
+           is_sealed_to_new_key(cluster.get_server(3));
+  });
+
+  // An operator's replacement prevails over the adopted key.
+  request.mutable_encryption()->set_recovery_public_key(
+      derive_recovery_public_key(kSimulatedRecoveryKey));
+  cluster.get_operator().execute_request(kSetDiskEncryption, request);
+  cluster.wait_until("every server has the third key", [&] {
+    return std::ranges::none_of(cluster.get_servers(), is_sealed_to_new_key);
+  });
+}
+
 void destroy_key_with_holder_down(Scheduler& scheduler) {
   Parameters parameters = generate_encrypted_parameters(scheduler, 5);
   Simulation simulation(scheduler, parameters);
@@ -413,6 +461,7 @@ void run_conversion_with_faults(Scheduler& scheduler) { convert_disks(scheduler,
 
 std::vector<Scenario> list_encryption_scenarios() {
   return {{"replace_every_boot_device", replace_every_boot_device},
+          {"recover_across_recovery_key_replacement", recover_across_recovery_key_replacement},
           {"destroy_key_with_holder_down", destroy_key_with_holder_down},
           {"destroy_key_on_previous_boot_device", destroy_key_on_previous_boot_device},
           {"return_disk_with_retired_key", return_disk_with_retired_key},

@@ -1,5 +1,6 @@
 // Scenarios in which a volume is cloned in one step, or deleted while it has clones.
 #include "monitor/catalog/hidden_origins.h"
+#include "monitor/commit/commit_sets.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
@@ -121,11 +122,56 @@ void delete_origins_of_clones(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// DATA-120. The only evidence of the deletion is the layer map on the disks of the
+/// servers that are no witnesses.
+void recover_without_deletion_of_origin(Scheduler& scheduler) {
+  Parameters parameters = generate_one_partition_parameters(scheduler, 2 * kWitnessCount);
+  parameters.monitor.rebuild_delay = 1h;
+  Simulation simulation(scheduler, parameters);
+  Cluster& cluster = simulation.cluster;
+  Workload& workload = simulation.workload;
+  Workload::VolumeSlot& source = get_first_volume(simulation);
+  const std::string name = source.volume.get_name();
+  workload.cover_volume(source, OperationKind::kWrite);
+  workload.end_guests(source);
+  clone_volume(simulation, source, "clone");
+  workload.cover_volume(source, OperationKind::kWrite);
+  workload.end_guests(source);
+  scheduler.run_for(5s);
+
+  const proto::CommitSets sets = read_etcd_state(simulation).get_commits().sets();
+  cluster.get_server(sets.witness_ids(0)).lose_power();
+  simulation.hidden_volume_ids = {source.volume_id};
+  workload.delete_volume(source);
+  scheduler.run_for(2s);
+  const proto::CommitSets later_sets = read_etcd_state(simulation).get_commits().sets();
+  std::ranges::for_each(cluster.get_servers(), &Node::lose_power);
+  cluster.get_etcd().restore_entries({});
+  for (const ServerId server_id : sets.voter_ids()) {
+    if (server_id == sets.witness_ids(0) ||
+        (!is_witness(sets, server_id) && !is_witness(later_sets, server_id))) {
+      cluster.get_server(server_id).start_process();
+    }
+  }
+  require_condition(confirm_recovery(simulation, true).may_be_outdated(),
+                    "the archive is outdated");
+  require_condition(!read_etcd_state(simulation).get_volume_ids().contains(name),
+                    "the recovery hides the deleted origin again");
+  simulation.remove_faults();
+  scheduler.run_for(20s);
+  accept_unverified_volumes(simulation);
+  require_condition(!read_etcd_state(simulation).get_volume_ids().contains(name),
+                    "the origin stays hidden");
+  wait_for_volume_count(simulation, 2);
+  simulation.require_convergence();
+}
+
 }  // namespace
 
 std::vector<Scenario> list_origin_scenarios() {
   return {{"clone_volume_under_load", clone_volume_under_load},
-          {"delete_origins_of_clones", delete_origins_of_clones}};
+          {"delete_origins_of_clones", delete_origins_of_clones},
+          {"recover_without_deletion_of_origin", recover_without_deletion_of_origin}};
 }
 
 }  // namespace kobalt

@@ -50,6 +50,7 @@ proto::StateChange guard_volumes(proto::StateChange snapshot, RecoveryEvidence e
     range.set_archive_sequence(archive_sequence);
     range.set_recovery_sequence(guarded.sequence());
     lost.set_is_accepted(false);
+    guarded.mutable_disk_encryption()->set_may_be_outdated(true);
   }
   return guarded;
 }
@@ -393,7 +394,8 @@ void StateRecovery::repeat_lost_deletions() {
     if (count_clones(volume) == 0 && has_deleted_volume(entries, volume_id)) {
       volume.clear_holder();
       erase_volume(draft, leases, std::move(volume), "volume.delete");
-    } else if (has_hidden_volume(entries, volume_id)) {
+    } else if (has_hidden_volume(entries, volume_id) &&
+               !is_mutated("recovery_restores_hidden_volume")) {
       repeat_hiding(draft, volume);
       draft.put_volume(std::move(volume));
     }

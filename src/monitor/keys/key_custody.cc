@@ -31,6 +31,22 @@ std::string describe_destruction(ServerId owner_id, const proto::DiskKeyRecord& 
   return detail;
 }
 
+/// Returns whether the server has its key from a change that a recovery has lost.
+bool has_lost_recovery_key(const proto::DiskEncryption& encryption,
+                           const proto::KeyInventory& inventory) {
+  return encryption.may_be_outdated() && inventory.key_sequence() > encryption.key_sequence() &&
+         seal_disk_key({}, inventory.recovery_public_key()) &&
+         !is_mutated("keys_recovery_undoes_replacement");
+}
+
+void log_encryption(ChangeDraft& draft, const proto::DiskEncryption& encryption,
+                    std::string_view remark) {
+  draft.log_action(
+      {"cluster.encrypt", "cluster",
+       fmt::format("recovery key {}{}",
+                   absl::BytesToHexString(encryption.recovery_public_key().substr(0, 8)), remark)});
+}
+
 }  // namespace
 
 const std::string& KeyCustody::get_recovery_public_key() const {
@@ -58,14 +74,20 @@ void KeyCustody::record_heartbeat(ServerId server_id, const proto::KeyHeartbeat&
   }
 }
 
-std::optional<proto::KeyOrders> KeyCustody::build_orders(ServerId server_id) const {
+std::optional<proto::KeyOrders> KeyCustody::build_orders(ServerId server_id,
+                                                         bool is_established) const {
   const Store* store = find_value(stores_, server_id);
   if (store == nullptr && get_recovery_public_key().empty()) {
     return std::nullopt;
   }
   const proto::KeyOrders* pending = find_value(orders_, server_id);
   proto::KeyOrders orders = pending == nullptr ? proto::KeyOrders() : *pending;
-  orders.set_recovery_public_key(get_recovery_public_key());
+  const proto::DiskEncryption& encryption = state_.get_disk_encryption();
+  if (is_established &&
+      (store == nullptr || !has_lost_recovery_key(encryption, store->inventory))) {
+    orders.set_recovery_public_key(get_recovery_public_key());
+    orders.set_key_sequence(encryption.key_sequence());
+  }
   orders.set_inventory_hash(store == nullptr ? 0 : store->inventory_hash);
   return orders;
 }
@@ -265,7 +287,20 @@ void KeyCustody::add_orders(ServerId owner_id, const proto::DiskKeyRecord& key) 
   }
 }
 
+void KeyCustody::adopt_lost_recovery_key(ChangeDraft& draft) const {
+  for (const auto& [server_id, store] : stores_) {
+    if (has_lost_recovery_key(draft.get_disk_encryption(), store.inventory)) {
+      proto::DiskEncryption encryption = draft.get_disk_encryption();
+      encryption.set_recovery_public_key(store.inventory.recovery_public_key());
+      encryption.set_key_sequence(store.inventory.key_sequence());
+      log_encryption(draft, encryption, fmt::format("; restored from server {}", server_id));
+      draft.set_disk_encryption(encryption);
+    }
+  }
+}
+
 void KeyCustody::update_records(ChangeDraft& draft) {
+  adopt_lost_recovery_key(draft);
   if (get_recovery_public_key().empty() || tracker_.get_running_time() < next_update_time_) {
     return;
   }
@@ -273,7 +308,7 @@ void KeyCustody::update_records(ChangeDraft& draft) {
   check_invariants();
   // Only a server that has registered shows that this is the cluster's state.
   if (draft.get_disk_encryption().recovery_public_key().empty() && !stores_.empty()) {
-    proto::DiskEncryption encryption;
+    proto::DiskEncryption encryption = draft.get_disk_encryption();
     encryption.set_recovery_public_key(get_recovery_public_key());
     draft.set_disk_encryption(encryption);
   }
@@ -327,13 +362,14 @@ Result<proto::Empty> KeyCustody::set_encryption(ChangeDraft& draft,
   if (public_key.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "the cluster does not encrypt its disks");
   }
+  const bool is_new_key = public_key != previous_key || request.replaces_recovery_key();
+  encryption.set_key_sequence(is_new_key ? state_.get_sequence() + 1
+                                         : draft.get_disk_encryption().key_sequence());
+  encryption.set_may_be_outdated(!is_new_key && draft.get_disk_encryption().may_be_outdated());
   return check_enabled(draft, Feature::kDiskEncryption, "encrypting disks")
       .and_then([&] { return seal_disk_key({}, public_key); })
       .map([&](const std::string& /*ciphertext*/) {
-        draft.log_action(
-            {"cluster.encrypt", "cluster",
-             fmt::format("recovery key {}{}", absl::BytesToHexString(public_key.substr(0, 8)),
-                         encryption.is_paused() ? "; paused" : "")});
+        log_encryption(draft, encryption, encryption.is_paused() ? "; paused" : "");
         draft.set_disk_encryption(encryption);
         return proto::Empty();
       });

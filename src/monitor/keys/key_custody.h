@@ -27,8 +27,10 @@ class KeyCustody {
   void amend_registration(ServerId server_id, proto::Registration& registration) const;
 
   void record_heartbeat(ServerId server_id, const proto::KeyHeartbeat& heartbeat);
-  /// Returns nothing if the server needs no orders.
-  [[nodiscard]] std::optional<proto::KeyOrders> build_orders(ServerId server_id) const;
+  /// Returns nothing if the server needs no orders. They have the recovery key only if the state
+  /// `is_established`, since that of a restored etcd may have been replaced.
+  [[nodiscard]] std::optional<proto::KeyOrders> build_orders(ServerId server_id,
+                                                             bool is_established) const;
   /// Called periodically.
   void update_records(ChangeDraft& draft);
 
@@ -60,6 +62,7 @@ class KeyCustody {
   [[nodiscard]] bool is_copy_erased(const proto::KeyCopy& copy, std::uint64_t disk_id) const;
   [[nodiscard]] bool are_partitions_replicated(ServerId server_id) const;
   [[nodiscard]] proto::KeyCopy make_copy(ServerId server_id) const;
+  void adopt_lost_recovery_key(ChangeDraft& draft) const;
   void record_reported_copies(ChangeDraft& draft, ServerId holder_id) const;
   /// Returns whether it has changed `key`.
   bool update_key(const proto::ServerRecord& owner, proto::DiskKeyRecord& key) const;

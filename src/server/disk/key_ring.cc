@@ -110,8 +110,10 @@ KeyRing::KeyRing(EventLoop& loop, const ServerOptions& options)
   merge_files(files_, stored_files.value_or(KeyFiles()));
   // Monitors that have lost the setting must not make this server format a disk unencrypted.
   for (const auto& [disk_id, content] : KeyFiles(files_)) {
-    if (!is_enabled() && extract_disk_key(disk_id, content)) {
-      learn_recovery_key(parse_key_file(content).sealed().recovery_public_key());
+    const proto::SealedKey sealed = parse_key_file(content).sealed();
+    if ((!is_enabled() || sealed.key_sequence() > key_sequence_) &&
+        extract_disk_key(disk_id, content)) {
+      set_recovery_key(sealed.recovery_public_key(), sealed.key_sequence());
     }
   }
   if (!files_.empty() || !stored_files) {
@@ -120,11 +122,19 @@ KeyRing::KeyRing(EventLoop& loop, const ServerOptions& options)
 }
 
 void KeyRing::learn_recovery_key(const std::string& recovery_public_key) {
-  if (recovery_public_key.empty() || recovery_public_key == recovery_public_key_ ||
+  if (!is_enabled()) {
+    set_recovery_key(recovery_public_key, 0);
+  }
+}
+
+void KeyRing::set_recovery_key(const std::string& recovery_public_key, std::uint64_t key_sequence) {
+  if (recovery_public_key.empty() ||
+      (recovery_public_key == recovery_public_key_ && key_sequence == key_sequence_) ||
       options_.key_store == nullptr || !seal_disk_key({}, recovery_public_key)) {
     return;
   }
   recovery_public_key_ = recovery_public_key;
+  key_sequence_ = key_sequence;
   for (const auto& [disk_id, content] : files_) {
     if (const std::optional<Secret> disk_key = extract_disk_key(disk_id, content)) {
       put_own_key(parse_key_file(content).sealed(), *disk_key);
@@ -155,6 +165,7 @@ void KeyRing::put_own_key(proto::SealedKey sealed, const Secret& disk_key) {
   sealed.set_disk_id(derive_disk_id(disk_key));
   sealed.set_server_id(options_.server_id);
   sealed.set_recovery_public_key(recovery_public_key_);
+  sealed.set_key_sequence(key_sequence_);
   sealed.set_ciphertext(seal_disk_key(disk_key, recovery_public_key_).value());
   files_[sealed.disk_id()] = encode_key_file(sealed, disk_key);
 }
@@ -183,7 +194,10 @@ std::optional<proto::KeyHeartbeat> KeyRing::build_heartbeat() const {
 
 void KeyRing::apply_orders(const proto::KeyOrders& orders) {
   delivered_hash_ = orders.inventory_hash();
-  learn_recovery_key(orders.recovery_public_key());
+  // A leader that has not seen this server's key may have lost it in a recovery.
+  if (!is_enabled() || (inventory_hash_ != 0 && delivered_hash_ == inventory_hash_)) {
+    set_recovery_key(orders.recovery_public_key(), orders.key_sequence());
+  }
   if (orders.store_id() == 0 || orders.store_id() != inventory_.store_id()) {
     return;
   }
@@ -260,6 +274,8 @@ void KeyRing::set_inventory(proto::KeyInventory inventory, const Result<void>& r
       inventory.set_store_id(inventory_.store_id());
     }
   }
+  inventory.set_recovery_public_key(recovery_public_key_);
+  inventory.set_key_sequence(key_sequence_);
   inventory_ = std::move(inventory);
   inventory_hash_ = compute_content_hash(to_byte_span(inventory_.SerializeAsString())) | 1U;
   check_invariants();

@@ -21,7 +21,7 @@ class KeyRing {
 
   /// Whether new disks are encrypted. It never becomes false again.
   [[nodiscard]] bool is_enabled() const { return !recovery_public_key_.empty(); }
-  /// Ignores an empty or invalid key.
+  /// Ignores an empty or invalid key. Only apply_orders replaces a key.
   void learn_recovery_key(const std::string& recovery_public_key);
 
   [[nodiscard]] std::optional<Secret> find_key(std::uint64_t disk_id) const;
@@ -36,6 +36,7 @@ class KeyRing {
   void apply_orders(const proto::KeyOrders& orders);
 
  private:
+  void set_recovery_key(const std::string& recovery_public_key, std::uint64_t key_sequence);
   void put_own_key(proto::SealedKey sealed, const Secret& disk_key);
   void start_synchronization();
   void finish_synchronization(const KeyFiles& stored_files, const Result<void>& result);
@@ -46,6 +47,8 @@ class KeyRing {
   EventLoop& loop_;
   const ServerOptions& options_;
   std::string recovery_public_key_;
+  /// See proto::DiskEncryption.
+  std::uint64_t key_sequence_ = 0;
   KeyFiles files_;
   /// Describes only what is durable.
   proto::KeyInventory inventory_;
