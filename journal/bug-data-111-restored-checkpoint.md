@@ -12,5 +12,5 @@
 | Compare the change time with a saved one | Not built. The rename changes it, so it would need a second file. |
 | The file names its own inode and birth time | Chosen. Each save creates a new inode, so an overwrite in place is detected too. |
 
-- **Limit.** A rollback of the whole file system within one boot keeps the inodes. The default directory is on tmpfs, which has no snapshots.
+- **Later.** A rollback of the whole file system keeps the inodes: [DATA-131](bug-data-131-rolled-back-file-system.md).
 - **Test.** `CheckpointFileTest.RestoredCopyIsInvalid`.

@@ -13,6 +13,5 @@
 | A second file has the journal's inode, size and change time | Chosen. No copy can set a change time. |
 
 - **Cost.** An `fstat` and a `pwrite` per record. After a crash between a record and its stamp, the server waits for the monitors.
-- **Limit.** A rollback of the whole file system within one boot is not detected, nor a restore of only a disk and its position file.
-  The default directory is on tmpfs, which has no snapshots.
+- **Later.** A rollback of the whole file system, and a restore of only a disk and its position file: [DATA-131](bug-data-131-rolled-back-file-system.md).
 - **Tests.** `JournalFileTest`.

@@ -8,8 +8,8 @@
 #include "deploy/cluster_files.h"
 #include "deploy/invitation.h"
 #include "dev/ports.h"
+#include "dev/runtime_directory.h"
 #include "placement/topology.h"
-#include "protocol/messages/gateway_methods.h"
 #include "security/credential_directory.h"
 
 namespace kobalt {
@@ -82,19 +82,11 @@ Result<void> append_servers(DevLayout& layout, std::uint32_t count, std::uint64_
       count);
 }
 
-std::string select_runtime_directory(const DevLayout& layout, ClusterId cluster_id) {
-  const std::string directory = layout.directory / "run";
-  const ProcessSpec last_gateway{.role = Role::kGateway, .number = layout.settings.gateway_count};
-  const bool is_short_enough =
-      get_gateway_directory(directory, last_gateway.get_name()).size() <= kMaxGatewayDirectoryBytes;
-  return is_short_enough ? directory : fmt::format("/tmp/kobalt-{:016x}", cluster_id);
-}
-
 ClusterConfig make_config(const DevLayout& layout, ClusterId cluster_id) {
   ClusterConfig config{.cluster_id = cluster_id,
                        .partition_count = layout.settings.partition_count,
                        .rebuild_delay = layout.settings.rebuild_delay,
-                       .runtime_directory = select_runtime_directory(layout, cluster_id),
+                       .runtime_directory = prepare_runtime_directory(layout, cluster_id),
                        .gateway_name = ProcessSpec{.role = Role::kGateway, .number = 1}.get_name(),
                        .is_tls_enabled = layout.settings.is_tls_enabled};
   for (const ProcessSpec& monitor : layout.select_processes(Role::kMonitor)) {

@@ -15,6 +15,7 @@
 #include "io/cpu_affinity.h"
 #include "io/daemon.h"
 #include "io/file_block_device.h"
+#include "io/file_system.h"
 #include "io/linux_event_loop.h"
 #include "io/socket_address.h"
 #include "io/spare_core_detector.h"
@@ -192,15 +193,28 @@ void configure_path_file(const ClusterConfig& config, ServerOptions& options) {
   };
 }
 
-std::shared_ptr<PositionFile> open_position_file(const std::filesystem::path& runtime_directory,
+std::shared_ptr<PositionFile> open_position_file(const std::filesystem::path& directory,
                                                  std::uint64_t disk_id) {
-  const auto file =
-      PositionFile::map_file(runtime_directory / ".positions" / fmt::format("{:016x}", disk_id));
+  const auto file = PositionFile::map_file(directory / fmt::format("{:016x}", disk_id));
   if (!file) {
     spdlog::info("the log position of disk_id={:016x} is not kept across a crash: {}", disk_id,
                  file.error().message);
   }
   return file.value_or(nullptr);
+}
+
+/// These files prove that the disks have lost nothing, so they must not roll back with the disks.
+void configure_runtime_files(const ClusterConfig& config, ServerOptions& options) {
+  const auto directory = std::filesystem::path(config.runtime_directory) / ".positions";
+  if (!is_in_memory_file_system(directory)) {
+    spdlog::warn("a restart will count as a reboot, because runtime_directory={} is not on tmpfs",
+                 config.runtime_directory);
+    return;
+  }
+  options.open_position_file = std::bind_front(open_position_file, directory);
+  options.view_file = JournalFile::create(
+      directory / fmt::format("view-{:016x}-{}-{:016x}", config.cluster_id, options.server_id,
+                              compute_content_hash(to_byte_span(options.address))));
 }
 
 Result<void> configure_read_index(const std::string& size, std::uint64_t other_budget_bytes,
@@ -269,11 +283,7 @@ Result<void> run_server(Arguments arguments) {
   configure_path_file(*config, options);
   options.key_store = open_key_directory(get_key_directory(*config, options.server_id));
   options.was_cluster_founded_encrypted = !config->recovery_public_key.empty();
-  options.open_position_file = std::bind_front(open_position_file, config->runtime_directory);
-  options.view_file = JournalFile::create(
-      std::filesystem::path(config->runtime_directory) / ".positions" /
-      fmt::format("view-{:016x}-{}-{:016x}", config->cluster_id, options.server_id,
-                  compute_content_hash(to_byte_span(options.address))));
+  configure_runtime_files(*config, options);
   options.trusts_flushes = config->trusts_flushes;
   options.has_spare_cores =
       std::bind_front(&SpareCoreDetector::has_spare_cores,

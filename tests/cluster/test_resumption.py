@@ -3,11 +3,12 @@
 import errno
 import shutil
 import signal
+import tempfile
 from pathlib import Path
 
 import nbd
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, STALL_SECONDS, wait_until
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, STALL_SECONDS, run_command, wait_until
 from disk_steps import create_blank_disk, list_disks
 from verified_load import (
     NEW_BLOCK,
@@ -163,6 +164,31 @@ def test_server_with_a_damaged_view_waits_for_the_monitors(start_cluster):
     assert not is_completed(handle, cookie, 3 * STALL_SECONDS)
     cluster.start_processes("monitor-1")
     check_blocks(handle, OLD_BLOCK)
+
+
+@pytest.mark.parametrize("name", ["server-1", "gateway-1"])
+def test_process_waits_for_the_monitors_if_its_files_can_roll_back(start_cluster, name):
+    """DATA-131."""
+    cluster = start_cluster(**SMALL_CLUSTER)
+    if run_command("stat", "--file-system", "--format=%T", cluster.directory).stdout == "tmpfs\n":
+        pytest.skip("the cluster's directory is on tmpfs")
+    cluster.stop_processes(*cluster.get_names("server"), "gateway-1")
+    memory_directory = cluster.read_config()["runtime_directory"]
+    shutil.rmtree(memory_directory)
+    with tempfile.TemporaryDirectory(dir=cluster.directory.parent.parent) as directory:
+        Path(memory_directory).symlink_to(directory)
+        try:
+            cluster.start_processes(*cluster.get_names("server"), "gateway-1")
+            uri = create_written_volume(cluster)
+            cluster.kill_processes("monitor-1", "server-2", name)
+            cluster.try_start_processes(name, f"--timeout={3 * STALL_SECONDS}s")
+            log = next(cluster.directory.rglob(f"{name}.log")).read_text()
+            assert "is not on tmpfs" in log
+            assert "continuing" not in log
+            cluster.start_processes("monitor-1", "server-2", name)
+            check_blocks(wait_for_export(uri), OLD_BLOCK)
+        finally:
+            Path(memory_directory).unlink()
 
 
 def start_cluster_without_a_commit_quorum(start_cluster):

@@ -7,6 +7,7 @@
 
 #include "config/text_file.h"
 #include "io/file_descriptor.h"
+#include "io/file_system.h"
 
 namespace kobalt {
 namespace {
@@ -41,7 +42,7 @@ Result<void> write_checkpoint_file(const std::filesystem::path& path, std::strin
 std::optional<std::string> read_checkpoint_file(const std::filesystem::path& path) {
   const std::optional<std::string> header = build_header(path);
   const Result<std::string> bytes = read_text_file(path);
-  return header && bytes && bytes->starts_with(*header)
+  return header && bytes && bytes->starts_with(*header) && is_in_memory_file_system(path)
              ? std::optional(bytes->substr(header->size()))
              : std::nullopt;
 }

@@ -15,7 +15,8 @@ namespace kobalt {
 /// Replaces the file atomically.
 Result<void> write_checkpoint_file(const std::filesystem::path& path, std::string_view content);
 
-/// Returns nothing unless write_checkpoint_file has created this very file.
+/// Returns nothing unless write_checkpoint_file has created this very file, on a file system that
+/// cannot roll back.
 std::optional<std::string> read_checkpoint_file(const std::filesystem::path& path);
 
 }  // namespace kobalt

@@ -5,13 +5,14 @@
 #include <chrono>
 #include <thread>
 
+#include "io/file_system.h"
 #include "io/test_support.h"
 
 namespace kobalt {
 namespace {
 
 TEST(CheckpointFileTest, RestoredCopyIsInvalid) {
-  const TemporaryDirectory directory;
+  const TemporaryDirectory directory("/dev/shm");
   const std::filesystem::path path = directory.get_path("1.checkpoint");
   const std::filesystem::path copy_path = directory.get_path("copy");
   ASSERT_TRUE(write_checkpoint_file(path, "first"));
@@ -31,6 +32,16 @@ TEST(CheckpointFileTest, RestoredCopyIsInvalid) {
   std::filesystem::remove(path);
   EXPECT_EQ(read_checkpoint_file(path), std::nullopt);
   std::filesystem::copy_file(copy_path, path);
+  EXPECT_EQ(read_checkpoint_file(path), std::nullopt);
+}
+
+TEST(CheckpointFileTest, IsInvalidOnFileSystemThatCanRollBack) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path("1.checkpoint");
+  if (is_in_memory_file_system(path)) {
+    GTEST_SKIP() << path << " is on tmpfs";
+  }
+  ASSERT_TRUE(write_checkpoint_file(path, "first"));
   EXPECT_EQ(read_checkpoint_file(path), std::nullopt);
 }
 

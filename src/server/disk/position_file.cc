@@ -1,12 +1,13 @@
 #include "server/disk/position_file.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/mman.h>
-#include <sys/vfs.h>
+#include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
+#include <array>
+#include <span>
+#include <tuple>
 
 #include "base/content_hash.h"
 #include "base/mutation.h"
@@ -20,21 +21,22 @@ std::uint64_t get_incarnation_key(const proto::IncarnationEntry& entry) {
   return entry.nonce() + entry.incarnation();
 }
 
+std::uint64_t compute_stamp(const FileDescriptor& file) {
+  struct stat status{};
+  std::ignore = ::fstat(file.get_number(), &status);
+  const std::array<std::uint64_t, 3> fields{status.st_ino,
+                                            static_cast<std::uint64_t>(status.st_ctim.tv_sec),
+                                            static_cast<std::uint64_t>(status.st_ctim.tv_nsec)};
+  return compute_content_hash(std::as_bytes(std::span(fields))) | 1U;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<PositionFile>> PositionFile::map_file(const std::filesystem::path& path) {
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  if (struct statfs status{};
-      boot_id.empty() &&
-      (::statfs(path.parent_path().c_str(), &status) != 0 || status.f_type != TMPFS_MAGIC)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the boot id is unreadable, and {} is not a directory on tmpfs",
-                      path.parent_path().string());
-  }
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  const std::uint64_t previous_stamp = compute_stamp(file);
   // On a full file system, an access to an unallocated page would raise SIGBUS.
   if (!file.is_open() || ::fallocate(file.get_number(), 0, 0, sizeof(PositionFile)) != 0) {
     return make_system_error(ErrorCode::kIoError, "cannot create " + path.string());
@@ -47,11 +49,13 @@ Result<std::shared_ptr<PositionFile>> PositionFile::map_file(const std::filesyst
   std::shared_ptr<PositionFile> position_file(
       static_cast<PositionFile*>(address),
       [](PositionFile* mapping) { ::munmap(mapping, sizeof(PositionFile)); });
-  const std::uint64_t boot_key = compute_content_hash(to_byte_span(boot_id)) | 1U;
-  if (position_file->boot_key_ != 0 && position_file->boot_key_ != boot_key) {
+  // A store to a page that was swapped out would change the file's times, as the first one does.
+  std::ignore = ::mlock(address, sizeof(PositionFile));
+  if (position_file->stamp_ != 0 && position_file->stamp_ != previous_stamp) {
     position_file->incarnation_key_ = 0;
   }
-  position_file->boot_key_ = boot_key;
+  position_file->stamp_ = previous_stamp;
+  position_file->stamp_ = compute_stamp(file);
   return position_file;
 }
 

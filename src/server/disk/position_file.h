@@ -15,8 +15,9 @@ namespace kobalt {
 /// that outlives the process, so it exposes a commit that the disk lost in the process's crash.
 class PositionFile {
  public:
-  /// Creates `path` and its directory if necessary, and discards what an earlier boot of the
-  /// machine recorded. Unless they are on tmpfs, an update may wait for a device.
+  /// Creates `path` and its directory if necessary, and discards the content of a restored copy.
+  /// They must be on tmpfs, which neither outlasts a boot nor changes a file's times for the stores
+  /// to a resident page.
   static Result<std::shared_ptr<PositionFile>> map_file(const std::filesystem::path& path);
 
   void start_incarnation(const proto::IncarnationEntry& entry);
@@ -49,8 +50,8 @@ class PositionFile {
   /// Identifies the IncarnationEntry to which `position_` belongs.
   std::atomic<std::uint64_t> incarnation_key_;
   std::atomic<LogPosition> position_;
-  /// A hash of the boot id. Release 0.2.0, which used only tmpfs, leaves it 0.
-  std::atomic<std::uint64_t> boot_key_;
+  /// A hash of the file's inode and change time, which no copy can set. Release 0.2.0 leaves it 0.
+  std::atomic<std::uint64_t> stamp_;
   std::atomic<LogPosition> commit_position_;
   std::atomic<std::uint64_t> is_resumable_;
 };
