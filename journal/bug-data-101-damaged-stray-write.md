@@ -37,7 +37,7 @@ unknown, takes a new incarnation, and replaces it with the newest intact block o
 | B marks the slot as lost and restores it | That takes the others' stray writes below B's seal, in all 128 blocks. |
 | B reverts the one block | Chosen. The incarnation keeps a copy or an acknowledgement from B that is still in flight from counting. |
 
-**A full replica** can still store an intact stray write as unknown: [DATA-104](bug-data-104-single-copy-on-full-replicas.md).
+**A full replica** could also store an intact stray write as unknown: [DATA-104](bug-data-104-single-copy-on-full-replicas.md).
 
 **Tests.** `test_damaged_stray_write.py`, `spec/undecided_write.pml`, the scenarios `damage_stray_write_beside_power_cut`, `damage_last_copy_of_*` and `give_up_last_copy_of_*`,
 and the mutations `r10_adopt_undecided_write` and `r10_skip_undecided_write`.

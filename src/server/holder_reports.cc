@@ -14,15 +14,21 @@ void HolderReports::record_report(const ClusterView& view, const Caller& caller,
         view.get_grants().find_writable_layer(caller.credential_id, volume_id).has_value();
     if (is_authorized && held.generation() != 0 &&
         held.generation() == view.get_issued_generation(volume_id)) {
-      attach_revisions_.try_emplace(volume_id, view.get_volume_revision(volume_id));
+      first_holders_.try_emplace(volume_id,
+                                 Holder{view.get_volume_revision(volume_id), held.generation()});
     }
   }
 }
 
 bool HolderReports::is_volume_verified(const proto::DiskRecord& record, VolumeId volume_id) const {
-  const std::uint64_t* revision = find_value(attach_revisions_, volume_id);
-  return revision != nullptr && (*revision <= record.settled_generation_revision() ||
-                                 is_mutated("r10_later_holder_verifies"));
+  const Holder* holder = find_value(first_holders_, volume_id);
+  return holder != nullptr && (holder->attach_revision <= record.settled_generation_revision() ||
+                               is_mutated("r10_later_holder_verifies"));
+}
+
+bool HolderReports::is_generation_verified(VolumeId volume_id, Generation generation) const {
+  const Holder* holder = find_value(first_holders_, volume_id);
+  return holder != nullptr && generation == holder->generation;
 }
 
 }  // namespace kobalt

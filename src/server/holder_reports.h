@@ -22,10 +22,18 @@ class HolderReports {
   /// Returns whether the disk with `record` has every write to the volume that it acknowledged. The
   /// record must cover those of the earlier holders.
   [[nodiscard]] bool is_volume_verified(const proto::DiskRecord& record, VolumeId volume_id) const;
+  /// Returns whether the disks have every write of `generation` that they acknowledged, except in a
+  /// dropped commit.
+  [[nodiscard]] bool is_generation_verified(VolumeId volume_id, Generation generation) const;
 
  private:
-  /// A revision of the generation table by which the reporting holder had attached the volume.
-  absl::flat_hash_map<VolumeId, std::uint64_t> attach_revisions_;
+  struct Holder {
+    /// A revision of the generation table by which it had attached the volume.
+    std::uint64_t attach_revision = 0;
+    Generation generation = 0;
+  };
+
+  absl::flat_hash_map<VolumeId, Holder> first_holders_;
 };
 
 }  // namespace kobalt

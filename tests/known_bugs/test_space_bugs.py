@@ -1,7 +1,7 @@
 """Full replicas and full clusters."""
 
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, TIB, TIMEOUT_SECONDS, wait_until
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, TIB, TIMEOUT_SECONDS
 from known_bug import (
     SMALL_CLUSTER,
     check_symptom_absent,
@@ -12,8 +12,8 @@ from known_bug import (
     try_read,
     wait_for_request,
 )
-from test_awaited_members import delete_position_files
 from test_damaged_rebuilds import corrupt_block
+from test_stray_write_on_full_replicas import STRAY_DATA, restart_machines, store_stray_write
 from verified_load import (
     NEW_BLOCK,
     OLD_BLOCK,
@@ -41,36 +41,24 @@ def fill_cluster(cluster):
     assert outcome == "ENOSPC"
 
 
-@mark_known_bug("DATA-104", is_strict=False)
-def test_damaged_stray_write_beside_two_full_replicas_loses_no_block(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER | {"disk_size": "64M"})
-    cluster.run_dev("add", "--servers", 1, "--disk-size", "256M")
-    cluster.run_kobalt("server", "drain", 3)
-    cluster.wait_until_replaced("server-3")
-    cluster.wait_until_healthy()
-    uri = cluster.create_and_attach_volume(CHUNK_BYTES)
-    fill_cluster(cluster)
-    cluster.kill_processes("server-1", "server-2")
-    # It exceeds their reserve, and spares the chunk's first block.
-    stray_data = NEW_BLOCK * (CHUNK_BYTES // BLOCK_BYTES - 1)
-    handle = connect_nbd(uri)
-    start_write(handle, BLOCK_BYTES, stray_data)
-    (path,) = cluster.get_disk_paths("server-4")
-
-    def has_stored_write():
-        handle.poll(0)
-        return path.read_bytes().count(NEW_BLOCK) * BLOCK_BYTES >= len(stray_data)
-
-    wait_until(has_stored_write, "server-4 stores the write")
-    cluster.kill_processes("gateway-1")
-    cluster.stop_processes("server-4")
-    delete_position_files(cluster)
-    cluster.try_start_processes()
+@mark_known_bug("DATA-133", is_strict=False)
+def test_damaged_stray_write_beside_a_full_and_an_absent_replica_loses_no_block(start_cluster):
+    cluster, uri = store_stray_write(start_cluster)
+    cluster.try_start_processes("server-1", "server-3", "server-4", "gateway-1")
     handle = wait_for_export(uri)
     try_read(handle, 0, TIMEOUT_SECONDS)
     corrupt_block(cluster, ["server-4"], NEW_BLOCK)
-    outcome = try_read(handle, BLOCK_BYTES, TIMEOUT_SECONDS, len(stray_data))
+    cluster.try_start_processes("server-2")
+    outcome = try_read(handle, BLOCK_BYTES, TIMEOUT_SECONDS, len(STRAY_DATA))
     check_symptom_absent(outcome != "EIO", "blocks that were never overwritten are unreadable")
+
+
+@mark_known_bug("HANG-150", is_strict=False)
+def test_chunk_with_a_stray_write_serves_after_its_full_replicas_have_rebooted(start_cluster):
+    cluster, uri = store_stray_write(start_cluster)
+    restart_machines(cluster)
+    outcome = try_read(wait_for_export(uri), 0)
+    check_symptom_absent(outcome == "ok", f"the read of an unwritten block is {outcome}")
 
 
 @mark_known_bug("HANG-18")

@@ -437,9 +437,9 @@ void damage_last_copy_of_lost_write(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
-/// A write reaches one replica, and the disks fill. Another replica loses power while the third is
-/// down. It must not store the write as unknown, or damage to its only copy would destroy the older
-/// block.
+/// A write reaches one replica, and the disks fill. Another replica loses power. It must not store
+/// the write as unknown, or damage to its only copy would destroy the older block.
+template <bool kIsThirdReplicaDown>
 void damage_stray_write_beside_full_replica(Scheduler& scheduler) {
   Parameters parameters = generate_waiting_parameters(scheduler, CommitLoss::kWholeCommits);
   use_smallest_disks(parameters, kReplicaCount);
@@ -462,7 +462,9 @@ void damage_stray_write_beside_full_replica(Scheduler& scheduler) {
   std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
   restarted->lose_power();
   simulation.remove_faults();
-  third->crash_process();
+  if (kIsThirdReplicaDown) {
+    third->crash_process();
+  }
   scheduler.run_for(5s);
   move_attachment(simulation);
   enqueue_cover(simulation, OperationKind::kRead);
@@ -536,7 +538,9 @@ std::vector<Scenario> list_lost_commit_scenarios() {
        damage_last_copy_of_lost_write<CommitLoss::kData, true>},
       {"give_up_last_copy_of_lost_commit",
        damage_last_copy_of_lost_write<CommitLoss::kWholeCommits, true>},
-      {"damage_stray_write_beside_full_replica", damage_stray_write_beside_full_replica},
+      {"damage_stray_write_beside_full_replica", damage_stray_write_beside_full_replica<true>},
+      {"damage_stray_write_beside_two_full_replicas",
+       damage_stray_write_beside_full_replica<false>},
       {"verify_volume_through_its_holder", verify_volume_through_its_holder},
       {"give_up_server_after_power_cut", give_up_server_after_power_cut},
       {"lose_last_commit_of_replicated_write", lose_last_commit_of_replicated_write},

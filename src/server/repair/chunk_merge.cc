@@ -135,6 +135,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   /// Finds out which blocks have a copy besides the source's.
   void fetch_further_copies() {
     if (unasked_ids_.empty()) {
+      skip_verified_writes();
       check_unknown_blocks();
       return;
     }
@@ -168,15 +169,15 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     }
   }
 
-  /// Whether the block may be acknowledged or sealed. Any other would be sealed with one copy, so
-  /// that one lost disk made it unreadable. The attached client's own failed writes are such
-  /// blocks. A copy that may lack an acknowledged write omits nothing while it awaits a member,
-  /// since it could not vote afterwards either.
+  /// Whether the block is sealed, has a second copy, or may have had one on a member that is
+  /// absent. Any other would be sealed with one copy, so that one lost disk made it unreadable. The
+  /// attached client's own failed writes are such blocks. A copy that may lack an acknowledged
+  /// write omits nothing while it awaits a member, since it could not vote afterwards either.
   [[nodiscard]] bool may_omit_data(LayerId layer_id, BlockIndex index) const {
     const Version version = source_image_.get_layer(layer_id)[index].version;
     const bool may_be_acknowledged =
         context_.may_lack_acknowledged_write(request_.key)
-            ? !has_awaited_member_ || is_mutated("r10_omit_while_awaiting_member")
+            ? (has_absent_member_ && !has_awaited_member_) || is_mutated("r10_omit_only_copy")
             : has_absent_member_ &&
                   version.generation < context_.view.get_issued_generation(request_.key.volume_id);
     return version <= source_seal_ || may_be_acknowledged ||
@@ -184,6 +185,29 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
              const BlockTable::Block& block = image.get_layer(layer_id)[index];
              return block.version == version && block.content == BlockContent::kOmittedData;
            });
+  }
+
+  /// A full copy that may lack an acknowledged write does without the writes that it cannot omit,
+  /// if their holder has shown that this disk lost none of its acknowledgements.
+  void skip_verified_writes() {
+    const auto is_verified = [this](Version version) {
+      return context_.holder_reports.is_generation_verified(request_.key.volume_id,
+                                                            version.generation);
+    };
+    if (request_.space_policy != SpacePolicy::kUseReserveOrOmitData ||
+        !context_.may_lack_acknowledged_write(request_.key) ||
+        (plan_.adopts_seal && !is_verified(source_seal_))) {
+      return;
+    }
+    for (MergeStep& step : plan_.steps) {
+      const auto is_skipped = [&](BlockIndex index) {
+        return step.kind != MergeStep::Kind::kStoreZeros && !may_omit_data(step.layer_id, index) &&
+               is_verified(source_image_.get_layer(step.layer_id)[index].version);
+      };
+      has_skipped_write_ |= std::erase_if(step.blocks, is_skipped) > 0;
+    }
+    std::erase_if(plan_.steps, [](const MergeStep& step) { return step.blocks.empty(); });
+    plan_.adopts_seal &= !has_skipped_write_;
   }
 
   [[nodiscard]] SpacePolicy choose_space_policy(const MergeStep& step) const {
@@ -381,6 +405,11 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
           make_error(ErrorCode::kCorrupted,
                      "server {} has no good copy of a block of volume_id={} chunk_index={}",
                      request_.source_id, request_.key.volume_id, request_.key.chunk_index));
+    } else if (has_skipped_write_ && get_store().has_dropped_writes(request_.key)) {
+      // A holder's position does not cover the dropped commit.
+      finish_merge(make_error(ErrorCode::kNoSpace,
+                              "the disk has no room for a write to volume_id={} chunk_index={}",
+                              request_.key.volume_id, request_.key.chunk_index));
     } else if (std::exchange(plan_.adopts_seal, false)) {
       adopt_seal(source_image_.build_layers());
     } else {
@@ -431,6 +460,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   bool has_absent_member_ = false;
   /// An absent member may return with its copy.
   bool has_awaited_member_ = false;
+  bool has_skipped_write_ = false;
   Version source_seal_;
   bool has_source_lost_slots_ = false;
   /// The source cannot supply a block that this server may need.
