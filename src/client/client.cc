@@ -80,6 +80,7 @@ void Client::set_address_handler(std::function<void(const proto::ServerAddresses
     const ClusterMap& map = context_->servers.get_map();
     proto::ServerAddresses addresses;
     addresses.set_epoch(map.epoch);
+    addresses.set_founding_id(context_->servers.get_cluster().get_founding_id().value_or(0));
     for (const auto& [server_id, entry] : map.servers) {
       if (!entry.address.empty()) {
         addresses.add_addresses(entry.address);
@@ -91,9 +92,7 @@ void Client::set_address_handler(std::function<void(const proto::ServerAddresses
 
 bool Client::poll_server_map(const proto::ServerAddresses& addresses) {
   if (!map_bootstrap_ && !addresses.addresses().empty()) {
-    map_bootstrap_ = std::make_unique<MapBootstrap>(
-        rpc_context_, context_->servers,
-        std::vector(addresses.addresses().begin(), addresses.addresses().end()));
+    map_bootstrap_ = std::make_unique<MapBootstrap>(rpc_context_, context_->servers, addresses);
   }
   return map_bootstrap_ && map_bootstrap_->poll_map();
 }

@@ -19,6 +19,7 @@
 #include "monitor/status/scrub_status.h"
 #include "monitor/status/status_report.h"
 #include "monitor/upgrade/finalization.h"
+#include "protocol/messages/founding_id.h"
 
 namespace kobalt {
 namespace {
@@ -192,9 +193,15 @@ Result<std::string> Leader::handle_heartbeat(proto::HeartbeatRequest request,
   known.set_epoch(request.epoch());
   known.set_generation_revision(request.generation_revision());
   known.set_archive_sequence(request.archive_sequence());
+  store_founding_id(find_founding_id(request), known);
   if (detect_stale_state(*server_id, known)) {
     return make_error(ErrorCode::kUnavailable, "monitor {} holds an outdated state at epoch={}",
                       options_.address, state_.get_map().epoch);
+  }
+  if (request.founding_id() > state_.get_founding_id()) {
+    return make_error(ErrorCode::kConflict,
+                      "server_id={} belongs to a second cluster with founding_id={}", *server_id,
+                      request.founding_id());
   }
   if (const Result<void> validity = validate_incarnation(
           find_value(state_.get_map().servers, *server_id), *server_id, request.incarnation());

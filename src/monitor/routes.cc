@@ -25,6 +25,7 @@
 #include "protocol/messages/commit_methods.h"
 #include "protocol/messages/content_id_methods.h"
 #include "protocol/messages/disk_methods.h"
+#include "protocol/messages/founding_id.h"
 #include "protocol/messages/import_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/probe_methods.h"
@@ -145,10 +146,13 @@ void handle_stop(Leader& leader, proto::StopServerRequest request, Responder res
       });
 }
 
-template <typename Reply>
-void send_with_map(Leader& leader, Epoch known_epoch, Reply reply, Responder responder) {
+template <typename Request, typename Reply>
+void send_with_map(Leader& leader, const Request& request, Reply reply, Responder responder) {
+  store_founding_id(find_client_founding_id(leader.get_state()), reply);
+  const bool is_second_cluster =
+      reply.has_founding_id() && request.founding_id() > reply.founding_id();
   leader.get_map_sender().send_update(
-      known_epoch,
+      is_second_cluster ? 0 : request.known_epoch(),
       [reply = std::move(reply), responder = std::move(responder)](std::string update) mutable {
         reply.set_map_update(std::move(update));
         responder.send_reply(reply);
@@ -161,7 +165,7 @@ void handle_map_request(Leader& leader, proto::GetMapRequest request, Responder 
   RequestRouter::submit_request(
       leader, scope, std::move(request), std::move(responder), kChangeNothing,
       [](Leader& self, const auto& queued, const proto::Empty&, Responder pending) {
-        send_with_map(self, queued.known_epoch(), proto::GetMapReply(), std::move(pending));
+        send_with_map(self, queued, proto::GetMapReply(), std::move(pending));
       });
 }
 
@@ -173,16 +177,15 @@ void handle_sequence_query(Leader& leader, const proto::Empty& /*request*/, Resp
 
 void finish_attach(Leader& leader, const proto::AttachVolumeRequest& request,
                    proto::AttachVolumeReply reply, Responder responder) {
-  const Epoch known_epoch = request.known_epoch();
   if (reply.is_deferred()) {
     responder.send_reply(reply);
     return;
   }
   distribute_fence(leader, request.mode(), std::move(reply),
-                   [&leader, known_epoch, responder = std::move(responder)](
+                   [&leader, request, responder = std::move(responder)](
                        Result<proto::AttachVolumeReply> fenced) mutable {
                      if (fenced) {
-                       send_with_map(leader, known_epoch, std::move(*fenced), std::move(responder));
+                       send_with_map(leader, request, std::move(*fenced), std::move(responder));
                      } else {
                        responder.send_error(fenced.error());
                      }
@@ -190,6 +193,12 @@ void finish_attach(Leader& leader, const proto::AttachVolumeRequest& request,
 }
 
 void handle_attach(Leader& leader, proto::AttachVolumeRequest request, Responder responder) {
+  if (const Result<void> related =
+          check_client_founding(leader.get_state(), find_founding_id(request));
+      !related) {
+    responder.send_error(related.error());
+    return;
+  }
   // A snapshot's ids never denote anything else, so their lookup needs no commit quorum.
   const bool is_lookup = request.volume_id() != 0 && request.snapshot_id() != 0 &&
                          leader.get_pipeline().is_established();

@@ -57,6 +57,7 @@ proto::ServerUpdate ClusterView::build_update(Epoch known_epoch,
                                               std::uint64_t generation_revision) const {
   proto::ServerUpdate update;
   update.set_cluster_version(encode_version(version_));
+  update.set_founding_id(founding_id_.value_or(0));
   *update.mutable_generations() =
       generations_.build_update(generation_revision, GenerationTable::kDefaultPageSize);
   if (!update.generations().is_partial()) {
@@ -83,7 +84,7 @@ Result<void> ClusterView::apply_record(const proto::ViewRecord& record) {
   for (const auto& [volume_id, generation] : record.seen_generations()) {
     seen_generations_[volume_id] = std::max(seen_generations_[volume_id], generation);
   }
-  return apply_update(record.update());
+  return record.has_update() ? apply_update(record.update()) : Result<void>();
 }
 
 Result<void> ClusterView::admit_generation(VolumeId volume_id, Generation generation) {
@@ -149,6 +150,13 @@ Result<void> ClusterView::admit_snapshot_read(VolumeId volume_id, const LayerSet
 }
 
 Result<void> ClusterView::apply_generations(const proto::ServerUpdate& update) {
+  if (!founding_id_) {
+    founding_id_ = update.founding_id();
+  } else if (update.founding_id() != founding_id_ && !is_mutated("founding_server_takes_any_map")) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the update has founding_id={}, and this server has founding_id={}",
+                      update.founding_id(), *founding_id_);
+  }
   learn_version(update.cluster_version());
   std::vector<VolumeId> volume_ids;
   bool is_list_complete = true;
@@ -165,6 +173,7 @@ Result<void> ClusterView::apply_generations(const proto::ServerUpdate& update) {
     if (recorder_ && generations_.get_revision() != previous_revision) {
       proto::ViewRecord record;
       *record.mutable_update()->mutable_generations() = update.generations();
+      record.mutable_update()->set_founding_id(*founding_id_);
       recorder_(record);
     }
     for (const proto::GenerationEntry& entry : update.generations().entries()) {
@@ -193,6 +202,7 @@ Result<void> ClusterView::apply_map(std::string_view map_update) {
     if (recorder_ && !is_mutated("r15_forget_epoch")) {
       proto::ViewRecord record;
       record.mutable_update()->set_map_update(history_.encode_update(previous_epoch));
+      record.mutable_update()->set_founding_id(*founding_id_);
       recorder_(record);
     }
     observer_.handle_new_epoch();

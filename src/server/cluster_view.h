@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,8 @@ class ClusterView {
   [[nodiscard]] const MapHistory& get_history() const { return history_; }
   [[nodiscard]] const ClusterMap& get_map() const { return history_.get_map(); }
   [[nodiscard]] Epoch get_epoch() const { return history_.get_epoch(); }
+  /// The first update sets it, and those of another founding fail with kFailedPrecondition.
+  [[nodiscard]] std::optional<std::uint64_t> get_founding_id() const { return founding_id_; }
   [[nodiscard]] std::uint64_t get_generation_revision() const {
     return generations_.get_revision();
   }
@@ -111,6 +114,7 @@ class ClusterView {
 
   ClusterVersion version_ = ClusterVersion::kVersion1;
   std::multimap<ClusterVersion, Task> version_tasks_;
+  std::optional<std::uint64_t> founding_id_;
   MapHistory history_;
   GenerationTable generations_;
   std::uint64_t deletion_revision_ = 0;

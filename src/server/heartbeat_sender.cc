@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/map_lookup.h"
+#include "protocol/messages/founding_id.h"
 #include "protocol/messages/monitor_methods.h"
 #include "server/archive/archive_layout.h"
 
@@ -123,6 +124,7 @@ proto::HeartbeatRequest HeartbeatSender::build_request() {
   request.set_incarnation(context_.incarnation);
   request.set_cluster_version(encode_version(context_.view.get_version()));
   request.set_epoch(context_.view.get_epoch());
+  store_founding_id(context_.view.get_founding_id(), request);
   request.set_generation_revision(context_.view.get_generation_revision());
   *request.mutable_disks() = components_.disks.build_states();
   *request.mutable_disk_heartbeat() = components_.disk_controller.build_heartbeat(

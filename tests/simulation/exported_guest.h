@@ -21,6 +21,7 @@ class ExportedGuest {
 
   [[nodiscard]] HypervisorFleet& get_fleet() { return fleet_; }
   [[nodiscard]] GatewayNode& get_gateway() const { return *client_.node; }
+  [[nodiscard]] const ReconnectingClient& get_client() const { return client_; }
   [[nodiscard]] std::uint64_t get_success_count() const { return success_count_; }
   /// Attaches the volume to a new gateway by force, and returns the previous one's client.
   ReconnectingClient move_by_force();

@@ -39,7 +39,8 @@ std::vector<Scenario> list_scenarios() {
         list_storage_scenarios,        list_catalog_scenarios,      list_origin_scenarios,
         list_hidden_fault_scenarios,   list_outage_scenarios,       list_lost_commit_scenarios,
         list_snapshot_group_scenarios, list_row_recovery_scenarios, list_site_scenarios,
-        list_late_change_scenarios,    list_resumption_scenarios,   list_encryption_scenarios}) {
+        list_late_change_scenarios,    list_resumption_scenarios,   list_encryption_scenarios,
+        list_history_scenarios}) {
     std::ranges::copy(list(), std::back_inserter(scenarios));
   }
   return scenarios;

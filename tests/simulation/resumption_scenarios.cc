@@ -8,6 +8,7 @@
 #include "protocol/messages/repair_methods.h"
 #include "protocol/messages/server_methods.h"
 #include "simulation/exported_guest.h"
+#include "simulation/resumption_steps.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
 #include "simulation/snapshot_operator.h"
@@ -19,32 +20,6 @@ using namespace std::chrono_literals;
 
 constexpr OperationKind kRead = OperationKind::kRead;
 constexpr OperationKind kWrite = OperationKind::kWrite;
-/// Longer than any process takes to resume.
-constexpr Duration kResumptionTimeout = 12s;
-
-Parameters enable_resumption(Parameters parameters) {
-  parameters.server.trusts_flushes = false;
-  // The monitors take a gateway for down if a shortened lease ends between two of its polls.
-  parameters.monitor.lease_duration = MonitorOptions().lease_duration;
-  return parameters;
-}
-
-Parameters generate_resumption_parameters(Scheduler& scheduler,
-                                          std::size_t server_count = kReplicaCount) {
-  Parameters parameters =
-      enable_resumption(generate_one_partition_parameters(scheduler, server_count));
-  parameters.monitor.rebuild_delay = 10min;
-  return parameters;
-}
-
-void crash_monitors(Simulation& simulation) {
-  std::ranges::for_each(simulation.cluster.get_monitors(), &Node::crash_process);
-}
-
-void restart_process(Node& node) {
-  node.crash_process();
-  node.start_process();
-}
 
 void stop_server(Simulation& simulation, ServerNode& server) {
   server.stop_cleanly();

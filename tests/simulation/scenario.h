@@ -25,6 +25,7 @@ std::vector<Scenario> list_disk_scenarios();
 std::vector<Scenario> list_damage_scenarios();
 std::vector<Scenario> list_durability_scenarios();
 std::vector<Scenario> list_fencing_scenarios();
+std::vector<Scenario> list_history_scenarios();
 std::vector<Scenario> list_hidden_fault_scenarios();
 std::vector<Scenario> list_interruption_scenarios();
 std::vector<Scenario> list_late_change_scenarios();

@@ -18,7 +18,8 @@ Attachment::Attachment(AttachmentContext& context, const proto::VolumeInfo& volu
              .min_epoch = grant.min_epoch,
              .base_sequence = is_mutated("r14_reuse_sequences")
                                   ? 0
-                                  : std::uint64_t{grant.restart_count} << kProcessSequenceBits},
+                                  : std::uint64_t{grant.restart_count} << kProcessSequenceBits,
+             .founding_id = grant.founding_id},
       uses_origin_(!volume.origins().empty()),
       has_unfenced_server_(grant.has_unfenced_server && !grant.is_clean),
       chunks_(context.servers.get_cluster(), state_,
@@ -30,6 +31,7 @@ Attachment::Attachment(AttachmentContext& context, const proto::VolumeInfo& volu
                {state_.volume_id, state_.generation}, state_.layers, volume.group_attempt_id()) {
   KOBALT_CHECK(grant.restart_count <= kMaxRestartCount);
   checkpoint_->set_restart_count(grant.restart_count);
+  checkpoint_->set_founding_id(grant.founding_id);
   barrier_.apply_settings(volume);
   apply_settings(volume);
   if (!state_.is_read_only()) {

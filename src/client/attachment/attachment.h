@@ -44,6 +44,8 @@ struct AttachmentGrant {
   /// Both come from an AttachmentCheckpoint.
   std::uint32_t restart_count = 0;
   Epoch min_epoch = 0;
+  /// See AttachmentState.
+  std::uint64_t founding_id = 0;
 };
 
 /// One generation of one volume, or one snapshot. It owns the state, the driver and the sweep, and

@@ -28,6 +28,7 @@ proto::ClientHeader build_client_header(const AttachmentState& attachment, Epoch
   header.set_volume_id(attachment.volume_id);
   header.set_generation(attachment.generation);
   header.set_base_sequence(attachment.base_sequence);
+  header.set_founding_id(attachment.founding_id);
   return header;
 }
 

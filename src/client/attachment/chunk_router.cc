@@ -142,6 +142,7 @@ void ChunkRouter::update_policy(TimePoint now) {
     spdlog::debug("volume '{}' has helper_count={}", chunks_.attachment.name,
                   policy_.get_helper_count());
     batches_[*helper].map_update = chunks_.cluster.get_map_history().encode_update(0);
+    batches_[*helper].founding_id = chunks_.cluster.get_founding_id();
   }
 }
 

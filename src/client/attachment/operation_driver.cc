@@ -161,7 +161,8 @@ BlockRequestHeader OperationDriver::build_block_header(Epoch epoch, ChunkIndex c
           attachment_.generation,
           0,
           range,
-          attachment_.layers};
+          attachment_.layers,
+          chunks_.find_request_founding_id()};
 }
 
 template <typename T>

@@ -22,7 +22,11 @@ void Shard::run_batch(ShardBatch batch) {
   if (!is_mutated("threads_ignore_sequence")) {
     chunks_.last_sequence = std::max(chunks_.last_sequence, batch.last_sequence);
   }
-  KOBALT_CHECK(servers_.apply_map_update(batch.map_update));
+  if (!batch.map_update.empty()) {
+    // If this thread has the map of an earlier founding, its servers fence the attachment.
+    const Result<void> applied = servers_.apply_map_update(batch.map_update, batch.founding_id);
+    KOBALT_CHECK(applied || applied.error().code == ErrorCode::kConflict);
+  }
   for (ShardOperation& operation : batch.operations) {
     start_operation(operation);
   }

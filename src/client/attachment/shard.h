@@ -29,6 +29,8 @@ struct ShardBatch {
   std::uint64_t last_sequence = 0;
   /// Spares a thread without a recent map the request to a monitor. Usually empty.
   std::string map_update;
+  /// Of `map_update`.
+  std::optional<std::uint64_t> founding_id;
   std::vector<ShardOperation> operations;
 };
 

@@ -42,12 +42,12 @@ ChunkFragment overlay_fragments(BlockRange range, ChunkFragment lower, const Chu
 }  // namespace
 
 Origin::Origin(AttachmentContext& context, OriginCache& cache, const proto::Origin& snapshot,
-               std::shared_ptr<Origin> parent)
+               std::uint64_t founding_id, std::shared_ptr<Origin> parent)
     : cache_(cache),
       key_(get_origin_key(snapshot)),
       parent_(std::move(parent)),
       parent_reader_(parent_ ? parent_->add_reader() : nullptr),
-      snapshot_(context, describe_snapshot(snapshot), {}),
+      snapshot_(context, describe_snapshot(snapshot), {.founding_id = founding_id}),
       fence_timer_(snapshot_.get_loop()) {
   // Nobody can write to a snapshot, so a replica that is current (rule R8) stays so without a
   // lease.
@@ -166,14 +166,14 @@ void Origin::list_chunks(ChunkRange range, std::vector<ChunkIndex> listed,
 }
 
 std::shared_ptr<Origin> OriginTable::open_origin(
-    const google::protobuf::RepeatedPtrField<proto::Origin>& snapshots) {
+    const google::protobuf::RepeatedPtrField<proto::Origin>& snapshots, std::uint64_t founding_id) {
   absl::erase_if(origins_, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<Origin> origin;
   for (int depth = 0; depth < snapshots.size(); ++depth) {
     const proto::Origin& snapshot = snapshots[snapshots.size() - 1 - depth];
     std::weak_ptr<Origin>& shared = origins_[{get_origin_key(snapshot), depth}];
     origin = shared.expired() || shared.lock()->is_fenced()
-                 ? std::make_shared<Origin>(context_, *cache_, snapshot, origin)
+                 ? std::make_shared<Origin>(context_, *cache_, snapshot, founding_id, origin)
                  : shared.lock();
     shared = origin;
   }

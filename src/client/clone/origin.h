@@ -16,7 +16,7 @@ class Origin {
  public:
   /// `parent` is null unless the snapshot is that of a clone.
   Origin(AttachmentContext& context, OriginCache& cache, const proto::Origin& snapshot,
-         std::shared_ptr<Origin> parent);
+         std::uint64_t founding_id, std::shared_ptr<Origin> parent);
 
   /// Each clone holds the result until it is fenced or flattened. When none does, the origin's
   /// reads fail: servers refuse those of a restricted gateway that has lost its clones, and they
@@ -69,7 +69,8 @@ class OriginTable {
 
   /// `snapshots` has the nearest first. Returns null if it is empty.
   std::shared_ptr<Origin> open_origin(
-      const google::protobuf::RepeatedPtrField<proto::Origin>& snapshots);
+      const google::protobuf::RepeatedPtrField<proto::Origin>& snapshots,
+      std::uint64_t founding_id);
 
  private:
   AttachmentContext& context_;

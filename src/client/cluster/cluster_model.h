@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "client/cluster/forwarding_policy.h"
@@ -27,6 +28,10 @@ class ClusterModel {
   [[nodiscard]] MapHistory& get_map_history() { return map_history_; }
   [[nodiscard]] const ClusterMap& get_map() const { return map_history_.get_map(); }
   [[nodiscard]] Epoch get_epoch() const { return map_history_.get_epoch(); }
+  /// The founding of the map. See protocol/messages/founding_id.h. Without one, it is 0 or the map
+  /// has no server yet.
+  [[nodiscard]] std::optional<std::uint64_t> get_founding_id() const { return founding_id_; }
+  void set_founding_id(std::uint64_t founding_id) { founding_id_ = founding_id; }
 
   /// Follows each change of the map.
   void update_sites();
@@ -95,6 +100,7 @@ class ClusterModel {
 
   ClientTuning tuning_;
   std::uint64_t rank_seed_;
+  std::optional<std::uint64_t> founding_id_;
   MapHistory map_history_;
   MemberHistory member_history_{map_history_};
   /// Indexed by server id.

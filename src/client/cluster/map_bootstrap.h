@@ -1,18 +1,18 @@
 #pragma once
 
 #include <deque>
-#include <string>
-#include <vector>
 
 #include "client/cluster/server_pool.h"
+#include "protocol/messages/checkpoint.pb.h"
 
 namespace kobalt {
 
-/// Obtains a client's first map from servers whose addresses an earlier process has saved.
+/// Obtains a client's first map from servers whose addresses an earlier process has saved. It
+/// refuses a map of another founding, or from before a recovery that that process has seen.
 class MapBootstrap {
  public:
-  /// `addresses` is not empty. `servers` outlives this object.
-  MapBootstrap(const RpcContext& context, ServerPool& servers, std::vector<std::string> addresses);
+  /// `saved` has an address. `servers` outlives this object.
+  MapBootstrap(const RpcContext& context, ServerPool& servers, proto::ServerAddresses saved);
 
   /// Returns whether a server has supplied the map, with a cluster version in which attachments may
   /// be continued. Otherwise asks another one at a bounded rate, without waiting for earlier
@@ -25,7 +25,7 @@ class MapBootstrap {
 
   RpcContext context_;
   ServerPool& servers_;
-  std::vector<std::string> addresses_;
+  proto::ServerAddresses saved_;
   std::size_t request_count_ = 0;
   TimePoint next_request_time_ = TimePoint::min();
   bool is_complete_ = false;

@@ -40,6 +40,11 @@ class MapFetchPolicy {
 
   /// Records the return from the unconfirmed epoch.
   void abandon_epoch();
+  /// For a map of another founding, whose epochs are unrelated to the earlier ones.
+  void forget_epochs() {
+    unconfirmed_epoch_ = 0;
+    abandon_epoch();
+  }
   /// Returns whether the client has returned to `epoch`. It then goes forward again only for a
   /// stalled operation or when two servers have moved on, or it would alternate between the epochs.
   [[nodiscard]] bool has_returned_to(Epoch epoch) const { return epoch < abandoned_epoch_; }

@@ -7,6 +7,7 @@
 #include "base/mutation.h"
 #include "protocol/messages/commit_methods.h"
 #include "protocol/messages/epoch_methods.h"
+#include "protocol/messages/founding_id.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/server_methods.h"
 
@@ -35,16 +36,47 @@ ServerConnection& ServerPool::add_server(ServerId server_id) {
   return *servers_[server_id];
 }
 
-Result<void> ServerPool::apply_map_update(std::string_view update) {
+bool ServerPool::is_other_founding(std::optional<std::uint64_t> founding_id) const {
+  return !get_map().servers.empty() &&
+         founding_id.value_or(0) != cluster_.get_founding_id().value_or(0) &&
+         !is_mutated("founding_client_takes_any_map");
+}
+
+Result<void> ServerPool::apply_map_update(std::string_view update,
+                                          std::optional<std::uint64_t> founding_id) {
+  if (is_other_founding(founding_id)) {
+    return adopt_founding(update, founding_id);
+  }
+  if (founding_id) {
+    cluster_.set_founding_id(*founding_id);
+  }
   const Epoch previous_epoch = cluster_.get_epoch();
   Result<void> applied = cluster_.get_map_history().apply_update(update);
   if (cluster_.get_epoch() != previous_epoch) {
-    handle_map_change();
+    handle_map_change(spans_recovery(previous_epoch, cluster_.get_epoch()));
   }
   return applied;
 }
 
-void ServerPool::handle_map_change() {
+// The servers of the adopted map fence the attachments that the second cluster has issued.
+Result<void> ServerPool::adopt_founding(std::string_view update,
+                                        std::optional<std::uint64_t> founding_id) {
+  MapHistory first;
+  if (!founding_id || founding_id >= cluster_.get_founding_id() || !first.apply_update(update) ||
+      first.get_map().servers.empty() || first.get_map().rows.size() != get_map().rows.size()) {
+    return make_error(ErrorCode::kConflict,
+                      "the map has founding_id={}, and this client has founding_id={}",
+                      founding_id.value_or(0), cluster_.get_founding_id().value_or(0));
+  }
+  spdlog::warn("leaving a second cluster for the first one, with founding_id={}", *founding_id);
+  cluster_.set_founding_id(*founding_id);
+  cluster_.get_map_history().install_map(first.get_map());
+  fetch_policy_.forget_epochs();
+  handle_map_change(/*is_new_history=*/true);
+  return {};
+}
+
+void ServerPool::handle_map_change(bool is_new_history) {
   cluster_.update_sites();
   bool has_new_address = false;
   for (const auto& [server_id, entry] : get_map().servers) {
@@ -58,7 +90,7 @@ void ServerPool::handle_map_change() {
       servers_[server_id]->set_address(entry.address);
     }
   }
-  if (has_new_address && address_handler_) {
+  if ((has_new_address || is_new_history) && address_handler_) {
     address_handler_();
   }
   map_change_handler_();
@@ -91,7 +123,9 @@ void ServerPool::handle_failure(ServerId server_id, ErrorCode error_code, Epoch 
 }
 
 void ServerPool::handle_map_reply(const proto::GetMapReply& reply) {
-  if (const Result<void> applied = apply_map_update(reply.map_update()); !applied) {
+  if (const Result<void> applied = apply_map_update(reply.map_update(), find_founding_id(reply));
+      !applied &&
+      std::exchange(last_map_error_, applied.error().message) != applied.error().message) {
     spdlog::warn("ignoring a map update at epoch={}: {}", cluster_.get_epoch(),
                  applied.error().message);
   }
@@ -137,8 +171,9 @@ void ServerPool::fetch_from_server(ServerId server_id) {
   }
   get_server(server_id).call_method(kGetServerMap, build_map_request(),
                                     [this, server_id](const Result<proto::GetMapReply>& reply) {
-                                      fetch_policy_.finish_server_fetch(server_id,
-                                                                        reply.has_value());
+                                      fetch_policy_.finish_server_fetch(
+                                          server_id,
+                                          reply && !is_other_founding(find_founding_id(*reply)));
                                       if (reply) {
                                         follow_server(server_id, *reply);
                                       }
@@ -175,26 +210,29 @@ void ServerPool::return_to_epoch_of(ServerId server_id) {
   get_server(server_id).call_method(
       kGetServerMap, proto::GetMapRequest(), [this](const Result<proto::GetMapReply>& reply) {
         MapHistory older;
-        if (!reply || !fetch_policy_.is_unconfirmed(cluster_.get_epoch()) ||
+        if (!reply || is_other_founding(find_founding_id(*reply)) ||
+            !fetch_policy_.is_unconfirmed(cluster_.get_epoch()) ||
             !older.apply_update(reply->map_update()) || older.get_epoch() >= cluster_.get_epoch() ||
             older.get_map().rows.size() != get_map().rows.size()) {
           return;
         }
-        // An epoch from before a recovery lacks its fences, and may belong to another history.
-        if (spans_recovery(older.get_epoch(), cluster_.get_epoch())) {
+        // An epoch from before a recovery lacks its fences.
+        if (spans_recovery(older.get_epoch(), cluster_.get_epoch()) &&
+            !is_mutated("r2_return_across_recovery")) {
           return;
         }
         spdlog::warn("the servers cannot obtain epoch={}; returning to epoch={}",
                      cluster_.get_epoch(), older.get_epoch());
         fetch_policy_.abandon_epoch();
         cluster_.get_map_history().install_map(older.get_map());
-        handle_map_change();
+        handle_map_change(/*is_new_history=*/false);
       });
 }
 
 proto::GetMapRequest ServerPool::build_map_request() const {
   proto::GetMapRequest request;
   request.set_known_epoch(cluster_.get_epoch());
+  request.set_founding_id(cluster_.get_founding_id().value_or(0));
   return request;
 }
 

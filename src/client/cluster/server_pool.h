@@ -34,10 +34,13 @@ class ServerPool final : private MapListener {
   /// Indexed by server id, and null for a server that has not been used.
   [[nodiscard]] const auto& get_connections() const { return servers_; }
 
-  /// `handler` runs after each change of the map that adds or changes a server's address.
+  /// `handler` runs after each change of the map that adds or changes a server's address, crosses a
+  /// recovery or changes the founding.
   void set_address_handler(Task handler) { address_handler_ = std::move(handler); }
 
-  Result<void> apply_map_update(std::string_view update);
+  /// Fails with kConflict if the update has another founding than the map, unless it is the whole
+  /// map of an earlier one.
+  Result<void> apply_map_update(std::string_view update, std::optional<std::uint64_t> founding_id);
   /// Looks for a newer map, at a bounded rate.
   void poll_map();
   /// Returns the next server in a rotation from a random start. Skips servers that are unresponsive
@@ -50,7 +53,9 @@ class ServerPool final : private MapListener {
   void handle_map_reply(const proto::GetMapReply& reply) override;
 
   ServerConnection& add_server(ServerId server_id);
-  void handle_map_change();
+  [[nodiscard]] bool is_other_founding(std::optional<std::uint64_t> founding_id) const;
+  Result<void> adopt_founding(std::string_view update, std::optional<std::uint64_t> founding_id);
+  void handle_map_change(bool is_new_history);
   void fetch_from_server(ServerId server_id);
   /// Applies what the server has sent, and asks it to announce the epoch after a new one.
   void follow_server(ServerId server_id, const proto::GetMapReply& reply);
@@ -66,6 +71,7 @@ class ServerPool final : private MapListener {
   std::uint32_t poll_index_ = 0;
   /// Whether a server has answered a request with an epoch since the last call of kAwaitEpoch.
   bool is_active_ = false;
+  std::string last_map_error_;
   MonitorChannel monitors_;
   /// Both are indexed by server id. An operation may need a server that has left the map.
   std::vector<std::string> addresses_;

@@ -31,6 +31,8 @@ struct AttachmentState {
   Epoch min_epoch = 0;
   /// Rule R14: above every sequence that an earlier process has used in this generation.
   std::uint64_t base_sequence = 0;
+  /// Of the monitors that issued the attachment. Servers of another founding refuse its requests.
+  std::uint64_t founding_id = 0;
 
   [[nodiscard]] bool is_read_only() const { return generation == 0; }
 

@@ -33,6 +33,11 @@ struct ChunkStates {
     return {map, map.locate_chunk(attachment.volume_id, chunk_index)};
   }
 
+  /// Returns BlockRequestHeader::founding_id.
+  [[nodiscard]] std::optional<std::uint64_t> find_request_founding_id() const {
+    return cluster.get_founding_id() ? std::optional(attachment.founding_id) : std::nullopt;
+  }
+
   [[nodiscard]] Version allocate_version() {
     KOBALT_CHECK(!attachment.is_read_only() && !attachment.is_fenced);
     return {attachment.generation, ++last_sequence};

@@ -21,7 +21,7 @@ AttachedVolume::AttachedVolume(ClientContext& context, const proto::VolumeInfo& 
                                AttachmentGrant grant)
     : context_(context),
       attachment_(context, volume, grant),
-      blocks_(attachment_, context.origins.open_origin(volume.origins())),
+      blocks_(attachment_, context.origins.open_origin(volume.origins(), grant.founding_id)),
       writer_(blocks_),
       admission_(attachment_.get_loop(), {context.servers.get_tuning().max_volume_depth,
                                           attachment_.get_chunks().cluster.get_base_round_trip()}),

@@ -1,6 +1,7 @@
 #include "client/volume/attacher.h"
 
 #include "base/mutation.h"
+#include "protocol/messages/founding_id.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -19,6 +20,9 @@ void Attacher::attach_volume(proto::AttachVolumeRequest request, Callback<Attach
 
 void Attacher::send_request(proto::AttachVolumeRequest request, Callback<Attached> callback) {
   request.set_known_epoch(context_.servers.get_map().epoch);
+  if (!context_.servers.get_map().servers.empty()) {
+    request.set_founding_id(context_.servers.get_cluster().get_founding_id().value_or(0));
+  }
   get_monitors().call_method(
       kAttachVolume, request, kAttachTimeout,
       [this, request,
@@ -36,15 +40,17 @@ void Attacher::send_request(proto::AttachVolumeRequest request, Callback<Attache
         }
         get_loop().start_timer(
             Duration(is_mutated("r8_skip_lease_wait") ? 0 : reply->lease_wait_nanoseconds()),
-            lifetime_.guard([this, info = reply->volume(),
-                             grant = AttachmentGrant{reply->was_clean(),
-                                                     is_mutated("r3_return_before_first_epoch")
-                                                         ? 0
-                                                         : context_.servers.get_map().epoch,
-                                                     reply->has_unfenced_server()},
-                             callback = std::move(callback)]() mutable {
-              start_attachment(info, grant, std::move(callback));
-            }));
+            lifetime_.guard(
+                [this, info = reply->volume(),
+                 grant = AttachmentGrant{.is_clean = reply->was_clean(),
+                                         .first_epoch = is_mutated("r3_return_before_first_epoch")
+                                                            ? 0
+                                                            : context_.servers.get_map().epoch,
+                                         .has_unfenced_server = reply->has_unfenced_server(),
+                                         .founding_id = reply->founding_id()},
+                 callback = std::move(callback)]() mutable {
+                  start_attachment(info, grant, std::move(callback));
+                }));
       });
 }
 
@@ -58,7 +64,8 @@ void Attacher::continue_attachment(const proto::AttachmentCheckpoint& checkpoint
                     .first_epoch = checkpoint.first_epoch(),
                     .has_unfenced_server = checkpoint.has_unfenced_server(),
                     .restart_count = checkpoint.restart_count(),
-                    .min_epoch = checkpoint.min_epoch()},
+                    .min_epoch = checkpoint.min_epoch(),
+                    .founding_id = checkpoint.founding_id()},
                    std::move(callback));
 }
 
@@ -90,14 +97,15 @@ Result<void> Attacher::accept_reply(const proto::AttachVolumeReply& reply) {
   if (reply.is_deferred()) {
     return make_error(ErrorCode::kConflict, "the holder has been asked to hand the volume over");
   }
-  return context_.servers.apply_map_update(reply.map_update()).and_then([&]() -> Result<void> {
-    if (context_.servers.get_map().rows.empty() || reply.volume().layers().bounds().empty()) {
-      return make_error(ErrorCode::kProtocolError,
-                        "the monitor attached volume '{}' without a map or layers",
-                        reply.volume().name());
-    }
-    return {};
-  });
+  return context_.servers.apply_map_update(reply.map_update(), find_founding_id(reply))
+      .and_then([&]() -> Result<void> {
+        if (context_.servers.get_map().rows.empty() || reply.volume().layers().bounds().empty()) {
+          return make_error(ErrorCode::kProtocolError,
+                            "the monitor attached volume '{}' without a map or layers",
+                            reply.volume().name());
+        }
+        return {};
+      });
 }
 
 proto::SharingRequest Attacher::build_sharing_request(const std::string& name) const {

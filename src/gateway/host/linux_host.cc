@@ -15,6 +15,7 @@
 #include "config/text_file.h"
 #include "gateway/host/checkpoint_file.h"
 #include "io/file_descriptor.h"
+#include "io/file_system.h"
 #include "protocol/messages/gateway_methods.h"
 #include "security/secret.h"
 
@@ -78,6 +79,10 @@ Result<std::unique_ptr<LinuxHost>> LinuxHost::acquire_directory(
     return make_error(ErrorCode::kInvalidArgument,
                       "{} has {} bytes, and Unix sockets permit {}; shorten runtime_directory",
                       host->directory_, host->directory_.size(), kMaxGatewayDirectoryBytes);
+  }
+  if (!is_in_memory_file_system(host->directory_)) {
+    spdlog::warn("a restart will need the monitors, because runtime_directory={} is not on tmpfs",
+                 runtime_directory);
   }
   host->identity_.set_name(gateway_name);
   host->identity_.set_hardware_id(read_text_file("/sys/class/dmi/id/product_uuid").value_or(""));
@@ -205,14 +210,17 @@ proto::ServerAddresses LinuxHost::load_server_addresses() const {
 
 void LinuxHost::save_server_addresses(const proto::ServerAddresses& addresses) {
   const std::scoped_lock lock(address_mutex_);
-  if (addresses.epoch() <= address_epoch_) {
+  const std::pair rank(~addresses.founding_id(), addresses.epoch());
+  if (rank <= address_rank_) {
     return;
   }
-  address_epoch_ = addresses.epoch();
+  address_rank_ = rank;
   if (const Result<void> saved =
           write_text_file(state_directory_ / kAddressFileName, addresses.SerializeAsString());
       !saved) {
     spdlog::warn("the servers' addresses are not saved: {}", saved.error().message);
+    // The earlier file may be from before a recovery.
+    ::unlink((state_directory_ / kAddressFileName).c_str());
   }
 }
 

@@ -63,7 +63,8 @@ class LinuxHost final : public GatewayHost {
   /// The start time of the process that created `state_directory_`.
   std::uint64_t creation_time_ = 0;
   std::mutex address_mutex_;
-  Epoch address_epoch_ = 0;
+  /// Orders the threads' maps: by founding, of which the first prevails, and then by epoch.
+  std::pair<std::uint64_t, Epoch> address_rank_;
 };
 
 /// Returns the process at the other end of a Unix socket, with pid 0 if it is invisible. Returns

@@ -435,6 +435,7 @@ proto::ServerUpdate ClusterState::build_server_update(Epoch known_epoch,
                                                       int page_size) const {
   proto::ServerUpdate update;
   update.set_cluster_version(encode_version(version_));
+  update.set_founding_id(get_founding_id());
   if (!is_mutated("r3_omit_generations")) {
     *update.mutable_generations() = generations_.build_update(known_revision, page_size);
   }

@@ -107,7 +107,12 @@ class ClusterState {
   [[nodiscard]] bool is_behind(const proto::KnownState& known) const {
     return known.epoch() > get_map().epoch ||
            known.generation_revision() > get_generation_revision() ||
-           known.archive_sequence() > sequence_;
+           known.archive_sequence() > sequence_ ||
+           (known.has_founding_id() && known.founding_id() < get_founding_id());
+  }
+  /// See proto::HistoryId.
+  [[nodiscard]] std::uint64_t get_founding_id() const {
+    return commits_.history_id().founding_id();
   }
 
   /// Excludes the deleted volumes, and includes those in the trash.

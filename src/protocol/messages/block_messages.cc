@@ -55,11 +55,14 @@ LayerSet read_layer_set(ByteReader& reader) {
   return layers;
 }
 
-/// Returns `header_bytes` bytes for the caller to fill, followed by the encoding of `fragment`.
-EncodedMetadata encode_after_header(std::size_t header_bytes, const ChunkFragment& fragment) {
+/// Returns `header_bytes` bytes for the caller to fill, followed by the encoding of `fragment` and
+/// `trailer`.
+EncodedMetadata encode_after_header(std::size_t header_bytes, const ChunkFragment& fragment,
+                                    std::optional<std::uint64_t> trailer = std::nullopt) {
   const ByteSpan checksums = std::as_bytes(std::span(fragment.checksums));
   EncodedMetadata metadata(header_bytes + kFragmentHeaderBytes +
-                           (fragment.extents.size() * kExtentBytes) + checksums.size());
+                           (fragment.extents.size() * kExtentBytes) + checksums.size() +
+                           (trailer ? sizeof(*trailer) : 0));
   SpanWriter writer{std::span(metadata).subspan(header_bytes)};
   write_version(writer, fragment.seal);
   writer.write_fixed(fragment.layer_id);
@@ -70,13 +73,16 @@ EncodedMetadata encode_after_header(std::size_t header_bytes, const ChunkFragmen
     write_version(writer, extent.version);
   }
   writer.write_bytes(checksums);
+  if (trailer) {
+    writer.write_fixed(*trailer);
+  }
   return metadata;
 }
 
-/// Consumes the rest of `reader`, which may end with `clock` unless that is null. Returns whether
+/// Consumes the rest of `reader`, which may end with `trailer` unless that is null. Returns whether
 /// the whole message was well-formed.
 bool read_fragment(ByteReader& reader, Buffer data, ChunkFragment& fragment,
-                   std::optional<TimePoint>* clock = nullptr) {
+                   std::optional<std::uint64_t>* trailer = nullptr) {
   fragment.seal = read_version(reader);
   fragment.layer_id = reader.read_fixed<LayerId>();
   std::uint32_t end_block = 0;
@@ -97,12 +103,8 @@ bool read_fragment(ByteReader& reader, Buffer data, ChunkFragment& fragment,
     checksum = reader.read_fixed<std::uint32_t>();
   }
   fragment.data = std::move(data);
-  if (clock != nullptr && reader.get_remaining_bytes() > 0) {
-    const auto nanoseconds = reader.read_fixed<std::uint64_t>();
-    if (nanoseconds > kMaxClockNanoseconds) {
-      return false;
-    }
-    *clock = TimePoint(Duration(nanoseconds));
+  if (trailer != nullptr && reader.get_remaining_bytes() > 0) {
+    *trailer = reader.read_fixed<std::uint64_t>();
   }
   return reader.is_complete() && fragment.data.size() == data_block_count * kBlockBytes;
 }
@@ -117,8 +119,8 @@ tl::unexpected<Error> make_malformed_error(std::string_view name, const Message&
 EncodedMetadata encode_block_request(const BlockRequestHeader& header,
                                      const ChunkFragment& fragment) {
   const std::span<const LayerRange> layer_ranges = header.layers.get_ranges();
-  EncodedMetadata metadata =
-      encode_after_header(kRequestHeaderBytes + (layer_ranges.size() * kLayerRangeBytes), fragment);
+  EncodedMetadata metadata = encode_after_header(
+      kRequestHeaderBytes + (layer_ranges.size() * kLayerRangeBytes), fragment, header.founding_id);
   SpanWriter writer{std::span(metadata)};
   writer.write_fixed(header.epoch);
   writer.write_fixed(header.key.volume_id);
@@ -144,7 +146,8 @@ Result<BlockRequest> decode_block_request(Message message) {
                            .range = read_range(reader),
                            .layers = read_layer_set(reader),
                        }};
-  if (!read_fragment(reader, std::move(message.data), request.fragment)) {
+  if (!read_fragment(reader, std::move(message.data), request.fragment,
+                     &request.header.founding_id)) {
     return make_malformed_error("block request", message);
   }
   return request;
@@ -176,8 +179,13 @@ Result<BlockReply> decode_block_reply(Message message) {
   BlockReply reply{.position = {reader.read_fixed<Incarnation>(),
                                 reader.read_fixed<std::uint16_t>(),
                                 reader.read_fixed<LogPosition>()}};
-  if (!read_fragment(reader, std::move(message.data), reply.fragment, &reply.server_clock)) {
+  std::optional<std::uint64_t> clock_nanoseconds;
+  if (!read_fragment(reader, std::move(message.data), reply.fragment, &clock_nanoseconds) ||
+      clock_nanoseconds > kMaxClockNanoseconds) {
     return make_malformed_error("block reply", message);
+  }
+  if (clock_nanoseconds) {
+    reply.server_clock = TimePoint(Duration(*clock_nanoseconds));
   }
   return reply;
 }

@@ -41,6 +41,9 @@ struct BlockRequestHeader {
   BlockRange range;
   /// The layers to read, in at most LayerSet::kMaxRangeCount ranges. Unused in a write.
   LayerSet layers{0};
+  /// The founding of the cluster that issued the attachment, because epochs recur in a second one.
+  /// It follows the fragment, and is sent only once the upgrade is finalized.
+  std::optional<std::uint64_t> founding_id;
 };
 
 /// How far one disk's log had durably advanced when a server replied (rule R10).

@@ -26,7 +26,7 @@ class GenerationTable {
  public:
   static constexpr int kDefaultPageSize = 4096;
   static constexpr std::uint64_t kRecentRevisionCount = 4096;
-  /// For servers of release 0.1.0, which do not ask for the rest.
+  /// A `page_size` with which no update is partial.
   static constexpr int kWholeTable = std::numeric_limits<int>::max();
 
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }

@@ -2,6 +2,7 @@
 
 #include "base/byte_range.h"
 #include "base/concurrent.h"
+#include "protocol/messages/founding_id.h"
 #include "protocol/messages/server_methods.h"
 
 namespace kobalt {
@@ -35,6 +36,7 @@ void write_pieces(DiskStore& store, bool is_second_slot, std::uint64_t offset_by
 proto::KnownState get_known_state(const ClusterView& view, const DiskList& open_disks) {
   proto::KnownState known;
   known.set_epoch(view.get_epoch());
+  store_founding_id(view.get_founding_id(), known);
   known.set_generation_revision(view.get_generation_revision());
   for (const Disk* disk : open_disks) {
     const proto::DiskRecord& record = disk->get_record();

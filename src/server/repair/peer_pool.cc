@@ -135,6 +135,7 @@ void PeerPool::send_call(Call call) {
   }
   proto::PeerHeader header;
   header.set_epoch(view_.get_epoch());
+  header.set_founding_id(view_.get_founding_id().value_or(0));
   header.set_sender_id(server_id_);
   header.set_server_id(call.peer_id);
   const std::string request = call.build_request(header);

@@ -3,14 +3,23 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/mutation.h"
+#include "protocol/messages/founding_id.h"
 
 namespace kobalt {
 namespace {
 
 /// Checks that the request is meant for this server, and installs its epoch if that is staged.
-/// Otherwise the server asks for the epoch, above all the peers that `list_holders` returns.
+/// Otherwise the server asks for the epoch, above all the peers that `list_holders` returns. Fails
+/// with kFenced for a later founding, and otherwise with kUnavailable.
 Result<void> prepare_request(const ReplicaContext& context, std::uint32_t destination_id,
-                             Epoch epoch, absl::FunctionRef<MemberList()> list_holders) {
+                             std::optional<std::uint64_t> founding_id, Epoch epoch,
+                             absl::FunctionRef<MemberList()> list_holders) {
+  if (const auto own_id = context.view.get_founding_id();
+      founding_id && founding_id != own_id && !is_mutated("founding_server_admits_any_request")) {
+    return make_error(founding_id > own_id ? ErrorCode::kFenced : ErrorCode::kUnavailable,
+                      "the request has founding_id={}, and server {} has founding_id={}",
+                      *founding_id, context.options.server_id, own_id.value_or(0));
+  }
   if (epoch > context.view.get_epoch()) {
     context.peers.fetch_epoch(epoch, list_holders());
   }
@@ -46,8 +55,8 @@ Result<PartitionId> admit_client_request(const ReplicaContext& context,
                                          const BlockRequestHeader& header, Access access) {
   const PartitionId partition_id = context.locate_chunk(header.key);
   const auto list_members = [&] { return context.get_row(partition_id).get_members(); };
-  if (Result<void> prepared =
-          prepare_request(context, header.server_id, header.epoch, list_members);
+  if (Result<void> prepared = prepare_request(context, header.server_id, header.founding_id,
+                                              header.epoch, list_members);
       !prepared) {
     return forward_error(prepared);
   }
@@ -75,7 +84,8 @@ Result<PartitionId> admit_client_request(const ReplicaContext& context,
 
 Result<void> admit_volume_request(const ReplicaContext& context, const proto::ClientHeader& header,
                                   const LayerSet& snapshot_layers) {
-  return prepare_request(context, header.server_id(), header.epoch(), [] { return MemberList(); })
+  return prepare_request(context, header.server_id(), find_founding_id(header), header.epoch(),
+                         [] { return MemberList(); })
       .and_then([&] { return check_epoch(context, header.epoch()); })
       .and_then([&] {
         return header.generation() == 0
@@ -88,8 +98,11 @@ Result<void> admit_volume_request(const ReplicaContext& context, const proto::Cl
 Result<void> admit_peer_request(const ReplicaContext& context, const proto::PeerHeader& header,
                                 PartitionId partition_id, Access access) {
   const auto sender_id = static_cast<ServerId>(header.sender_id());
-  return prepare_request(context, header.server_id(), header.epoch(),
+  return prepare_request(context, header.server_id(), header.founding_id(), header.epoch(),
                          [&] { return MemberList{sender_id}; })
+      // To a peer, kFenced would mean that a volume was deleted.
+      .map_error(
+          [](Error error) { return Error{ErrorCode::kUnavailable, std::move(error.message)}; })
       .and_then([&] {
         const bool is_older_epoch_allowed =
             (access == Access::kBlockRead && header.epoch() < context.view.get_epoch() &&

@@ -4,16 +4,29 @@
 
 #include "placement/map_update.h"
 #include "protocol/messages/epoch_methods.h"
+#include "protocol/messages/founding_id.h"
 #include "protocol/messages/repair_methods.h"
 #include "protocol/messages/server_methods.h"
 
 namespace kobalt {
+namespace {
+
+proto::GetMapReply build_map_reply(const ClusterView& view, std::string map_update = {}) {
+  proto::GetMapReply reply;
+  reply.set_map_update(std::move(map_update));
+  if (view.is_enabled(Feature::kClusterHistory)) {
+    store_founding_id(view.get_founding_id(), reply);
+  }
+  return reply;
+}
+
+}  // namespace
 
 MapService::MapService(EventLoop& loop, ClusterView& view, RpcServer& rpc_server)
     : loop_(loop), view_(view), expiry_timer_(loop), activation_timer_(loop) {
   rpc_server.register_method(kGetServerMap, [&view](const auto& request, Responder responder) {
-    proto::GetMapReply reply;
-    reply.set_map_update(view.get_history().encode_update(request.known_epoch()));
+    proto::GetMapReply reply =
+        build_map_reply(view, view.get_history().encode_update(request.known_epoch()));
     reply.set_cluster_version(encode_version(view.get_version()));
     responder.send_reply(reply);
   });
@@ -43,7 +56,7 @@ void MapService::handle_new_epoch() {
 
 void MapService::add_waiter(Epoch known_epoch, Responder responder) {
   if (known_epoch < view_.get_epoch() || waiters_.size() == kMaxWaiterCount) {
-    responder.send_reply(proto::GetMapReply());
+    responder.send_reply(build_map_reply(view_));
     return;
   }
   waiters_.push_back({known_epoch, loop_.get_time() + kMaxWaitDuration, std::move(responder)});
@@ -53,7 +66,7 @@ void MapService::add_waiter(Epoch known_epoch, Responder responder) {
 void MapService::expire_waiters() {
   const TimePoint now = loop_.get_time();
   for (; !waiters_.empty() && waiters_.front().deadline <= now; waiters_.pop_front()) {
-    waiters_.front().responder.send_reply(proto::GetMapReply());
+    waiters_.front().responder.send_reply(build_map_reply(view_));
   }
   if (!waiters_.empty() && !expiry_timer_.is_pending()) {
     expiry_timer_.start(waiters_.front().deadline - now, [this] { expire_waiters(); });
@@ -80,9 +93,7 @@ void MapService::announce_epoch(Epoch epoch, absl::FunctionRef<std::string(Epoch
       remaining_waiters.push_back(std::move(waiter));
       continue;
     }
-    proto::GetMapReply reply;
-    reply.set_map_update(encode_update(waiter.known_epoch));
-    waiter.responder.send_reply(reply);
+    waiter.responder.send_reply(build_map_reply(view_, encode_update(waiter.known_epoch)));
   }
   waiters_ = std::move(remaining_waiters);
 }

@@ -1,5 +1,6 @@
 #include "server/service/reconcile_service.h"
 
+#include "protocol/messages/founding_id.h"
 #include "protocol/messages/position_codec.h"
 #include "server/service/admission.h"
 #include "server/service/authorization.h"
@@ -17,7 +18,8 @@ Result<PartitionId> admit_request(const ReplicaContext& context, const proto::Cl
                                   ChunkIndex chunk_index, Access access = Access::kOther) {
   return admit_client_request(context,
                               {header.epoch(), get_key(header, chunk_index), header.generation(),
-                               static_cast<ServerId>(header.server_id()), BlockRange(), LayerSet()},
+                               static_cast<ServerId>(header.server_id()), BlockRange(), LayerSet(),
+                               find_founding_id(header)},
                               access)
       .and_then([&](PartitionId partition_id) {
         return context.view.admit_process(header).map([&] { return partition_id; });
