@@ -7,7 +7,6 @@
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
-#include "monitor/backup/backup_status.h"
 #include "monitor/catalog/trash.h"
 #include "monitor/catalog/volume_deletion.h"
 #include "monitor/keys/key_status.h"
@@ -338,7 +337,7 @@ proto::ClusterStatus Leader::get_status(std::uint64_t check_round) {
   row_confirmation_.add_to_status(status);
   add_blocking_snapshots(state_, distributor_, status);
   add_key_status(state_, tracker_, key_custody_, status);
-  add_backup_status(state_, backups_, options_.read_unix_milliseconds(), status);
+  backup_survey_.add_to_status(state_, backups_, options_.read_unix_milliseconds(), status);
   return status;
 }
 

@@ -7,6 +7,7 @@
 #include "io/timer.h"
 #include "monitor/audit/event_recorder.h"
 #include "monitor/backup/backup_scheduler.h"
+#include "monitor/backup/backup_status.h"
 #include "monitor/catalog/lease_table.h"
 #include "monitor/catalog/salvage_fence.h"
 #include "monitor/catalog/volume_watches.h"
@@ -139,6 +140,7 @@ class Leader {
   LostChangeFinder lost_changes_{loop_, state_, space_meter_};
   EventRecorder events_;
   BackupScheduler backups_{loop_, options_, state_, leases_};
+  BackupSurvey backup_survey_;
   SnapshotGroupCoordinator snapshot_groups_;
   Duration trash_time_;
   /// Sorted.

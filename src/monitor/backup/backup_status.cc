@@ -1,6 +1,7 @@
 #include "monitor/backup/backup_status.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "monitor/status/findings.h"
 
@@ -114,8 +115,9 @@ google::protobuf::RepeatedPtrField<proto::VolumeBackupStatus> list_volume_backup
   return reply.volumes();
 }
 
-void add_backup_status(const ClusterState& state, const BackupScheduler& scheduler,
-                       std::uint64_t now, proto::ClusterStatus& status) {
+void BackupSurvey::add_to_status(const ClusterState& state, const BackupScheduler& scheduler,
+                                 std::uint64_t now, proto::ClusterStatus& status) {
+  std::map<std::string, Assessment> previous_assessments = std::exchange(assessments_, {});
   std::vector<proto::Finding> findings;
   bool needs_worker = false;
   for (const auto& [key, record] : state.get_backup_records()) {
@@ -125,7 +127,14 @@ void add_backup_status(const ClusterState& state, const BackupScheduler& schedul
     if (!record.has_policy()) {
       continue;
     }
-    const auto& policy = *status.add_backup_policies() = assess_policy(state, record.policy(), now);
+    const std::string policy_bytes = record.policy().SerializeAsString();
+    Assessment& assessment = assessments_[policy_bytes] =
+        std::move(previous_assessments[policy_bytes]);
+    if (now < assessment.time || now >= assessment.time + (assessment.status.volume_count() /
+                                                           kVolumesPerCachedMillisecond)) {
+      assessment = {assess_policy(state, record.policy(), now), now};
+    }
+    const auto& policy = *status.add_backup_policies() = assessment.status;
     if (policy.overdue_volume_count() > 0) {
       findings.push_back(make_finding(
           "backup_overdue", "backup policy " + policy.name(),

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "monitor/backup/backup_scheduler.h"
 #include "protocol/messages/admin.pb.h"
 
@@ -14,8 +17,24 @@ Result<proto::BackupReply> query_backups(const ChangeDraft& draft, const BackupS
 google::protobuf::RepeatedPtrField<proto::VolumeBackupStatus> list_volume_backups(
     const ChangeDraft& draft, const proto::VolumeRecord& volume, std::uint64_t now);
 
-/// Adds the age of each policy's backups, and the findings about them.
-void add_backup_status(const ClusterState& state, const BackupScheduler& scheduler,
-                       std::uint64_t now, proto::ClusterStatus& status);
+/// Assessing a policy reads each of its volumes, so the result is reused for a time in proportion
+/// to their number.
+class BackupSurvey {
+ public:
+  static constexpr std::uint64_t kVolumesPerCachedMillisecond = 10;
+
+  /// Adds the age of each policy's backups, and the findings about them.
+  void add_to_status(const ClusterState& state, const BackupScheduler& scheduler, std::uint64_t now,
+                     proto::ClusterStatus& status);
+
+ private:
+  struct Assessment {
+    proto::BackupPolicyStatus status;
+    std::uint64_t time = 0;
+  };
+
+  /// By the serialized policy.
+  std::map<std::string, Assessment> assessments_;
+};
 
 }  // namespace kobalt

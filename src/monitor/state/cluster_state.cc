@@ -329,6 +329,10 @@ void ClusterState::index_volume(const proto::VolumeRecord& volume, bool is_added
   if (has_unused_origin(volume)) {
     set_membership(catalog_totals_.unused_origin_ids, volume.volume_id(), is_added);
   }
+  if (std::ranges::any_of(volume.snapshots(),
+                          [](const auto& snapshot) { return !snapshot.info().is_ready(); })) {
+    set_membership(catalog_totals_.pending_snapshot_volume_ids, volume.volume_id(), is_added);
+  }
   if (volume.has_trash()) {
     set_membership(trash_, {volume.name(), volume.volume_id()}, is_added);
     set_membership(trash_expiries_,

@@ -52,6 +52,8 @@ struct CatalogTotals {
   absl::btree_set<VolumeId> unverified_ids;
   /// The volumes for which has_unused_origin is true.
   absl::btree_set<VolumeId> unused_origin_ids;
+  /// The volumes that have a snapshot which is not ready.
+  absl::btree_set<VolumeId> pending_snapshot_volume_ids;
   absl::btree_map<std::string, int> gateway_volume_counts;
   AttachmentIndex attachments;
   /// The size of their records in the log.

@@ -15,7 +15,8 @@ void add_blocking_snapshots(const ClusterState& state, const UpdateDistributor& 
     return;
   }
   std::vector<proto::Finding> findings;
-  for (const auto& [volume_id, volume] : state.get_volumes()) {
+  for (const VolumeId volume_id : state.get_catalog_totals().pending_snapshot_volume_ids) {
+    const proto::VolumeRecord& volume = state.get_volumes().at(volume_id);
     if (volume.is_clean()) {
       continue;
     }
