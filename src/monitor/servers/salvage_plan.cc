@@ -12,19 +12,20 @@ bool has_open_copy(const ServerTracker& tracker, ReplicaKey copy) {
          !tracker.get_view(copy.server_id).missing_partitions.contains(copy.partition_id);
 }
 
-/// Returns the replicas that have been complete since `copy` left, and have not failed afterwards.
+/// Returns the replicas that have been complete since a copy left at `leave_epoch`, and have not
+/// failed afterwards. `recorded_ids` are the copy's superseding servers in the state.
 MemberList find_superseding_servers(const ClusterState& state, const ServerTracker& tracker,
-                                    ReplicaKey copy) {
-  const PartitionRow& row = state.get_map().rows[copy.partition_id];
-  MemberList recorded_ids = state.get_superseding_servers(copy);
+                                    PartitionId partition_id, Epoch leave_epoch,
+                                    const MemberList& recorded_ids) {
+  const PartitionRow& row = state.get_map().rows[partition_id];
   if (!row.is_serving()) {
     return recorded_ids;
   }
   MemberList server_ids;
   for (const ServerId server_id : row.replicas) {
-    const CopyState copy_state = tracker.get_copy_state(server_id, copy.partition_id);
+    const CopyState copy_state = tracker.get_copy_state(server_id, partition_id);
     if ((copy_state == CopyState::kComplete &&
-         tracker.get_view(server_id).report_epoch >= state.get_retained_copies().at(copy)) ||
+         tracker.get_view(server_id).report_epoch >= leave_epoch) ||
         (copy_state != CopyState::kFailed && absl::c_linear_search(recorded_ids, server_id))) {
       server_ids.push_back(server_id);
     }
@@ -74,7 +75,10 @@ SalvagePlan plan_salvage(const ClusterState& state, const ServerTracker& tracker
     }
   }
   for (const ServerId server_id : retaining_ids) {
-    if (absl::c_any_of(find_superseding_servers(state, tracker, {server_id, partition_id}),
+    const ReplicaKey copy{server_id, partition_id};
+    if (absl::c_any_of(find_superseding_servers(state, tracker, partition_id,
+                                                state.get_retained_copies().at(copy),
+                                                state.get_superseding_servers(copy)),
                        is_open_member) &&
         !is_mutated("salvage_merges_superseded_copy")) {
       plan.superseded_ids.push_back(server_id);
@@ -98,12 +102,14 @@ void record_superseding_servers(ChangeDraft& draft, const ServerTracker& tracker
     return;
   }
   for (const auto& [copy, leave_epoch] : state.get_retained_copies()) {
-    if (state.is_abandoned(copy) ||
-        (tracker.is_up(copy.server_id) && tracker.is_fully_replicated(copy.partition_id))) {
+    if ((tracker.is_up(copy.server_id) && tracker.is_fully_replicated(copy.partition_id)) ||
+        state.is_abandoned(copy)) {
       continue;
     }
-    if (const MemberList server_ids = find_superseding_servers(state, tracker, copy);
-        server_ids != state.get_superseding_servers(copy)) {
+    const MemberList recorded_ids = state.get_superseding_servers(copy);
+    if (const MemberList server_ids =
+            find_superseding_servers(state, tracker, copy.partition_id, leave_epoch, recorded_ids);
+        server_ids != recorded_ids) {
       draft.set_superseding_servers(copy, server_ids);
     }
   }
