@@ -54,3 +54,6 @@ ignored while a fifth of the server's cores, or six, are idle. The mass restart 
 
 Handshakes are about half of the CPU time, in a profile at 400 servers. 1,402 s on 32 cores are 44 s, after 10 s for the
 registrations, so a faster pace can hardly meet the limit: it needs fewer or cheaper handshakes.
+
+A profile of a restart of 100 servers has 39% of all CPU time in the threads that run handshakes, and no function outside the kernel above 1%. So no
+small change helps. Two servers compare in both directions on two connections; one exchange for both would halve them, and was not tried.

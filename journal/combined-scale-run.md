@@ -17,6 +17,45 @@ The run used 22 cores on average. So the second change is not shown to help, and
 The cost was not profiled there. By the code, every server writes its disk record and its journal for each pushed update, up to 25 times a second, and
 a commit goes to all servers once a witness is late.
 
+## What a rotation costs each server
+
+These are CPU times of the median server on a busy machine, for 10,000 volumes rotated in 20 s, including 0.12 to 0.16 s of idle work. Each is one run.
+
+| Servers | Build | CPU seconds | The leader's thread |
+|---|---|---|---|
+| 30 | 9851286 | 0.87 | 40% |
+| 30 | One store operation selects the volumes with garbage; deletions are encoded newest first | 0.78 | 41% |
+| 100 | 9851286 | 0.66 | 37% |
+| 100 | The same changes, a push of ready snapshots per 2 ms and server, and a wait for a witness that catches up | 0.34 | 39% |
+
+Without the idle work, a rotated volume costs a server 18 instead of 50 µs. The pushes and the witness's wait were not measured apart, and no
+run counted the commits that went to all voters. The server's profile was flat before and after: no function of the program took 6%.
+
+**Wrong guess:** that the store operation per deleted snapshot and disk was most of the cost. Removing it gained a tenth.
+
+**Not changed:** the grant of a restricted gateway changes with each snapshot, and its I/O waits for it. Those pushes keep their 10,000 a second.
+The emulated gateways are not restricted, so the benchmark does not show that cost.
+
+## The runs at full catalog size
+
+Both are of b6f587a8 with a cheaper scan of the retained copies, and neither was completed.
+
+| | 400 servers, 14 snapshots, 20,000 IOPS, idle 32 cores | 120 servers, 1 snapshot, 5,000 IOPS, 12 cores of a machine with a load of 120 |
+|---|---|---|
+| Filling the catalog | 171 s | 32 s |
+| Busiest monitor thread without a change | 36% | 29% |
+| Rotation | Stopped after 100 of 300 s, for lack of time | 161 s instead of 120; thread 27 to 55%; servers 4.0 cores; longest command 1.3 s and renewal 8.4 s |
+| A rack's loss | | 17 s; thread 40%; longest command 0.33 s |
+| 20 servers join | | Stopped after 107 s |
+
+What stands in the way:
+
+- **The leader's thread.** With 100 servers the rotation adds 18 points to it, so 400 servers probably exceed 50%. At 100 servers, 21% of its samples
+  are lookups of volume records and leases, of which renewals need several per attachment, and 28% are the kernel's. At 400, counting the voters that have a commit takes 4%.
+- **Servers that join.** In the second run the leader called the new servers down for about 6 s. The cause is not established. Each fetches and journals
+  the table of 150,000 generations, which the leader encodes anew for every server. A power cut repeats that for all servers, and `bench/scale restart` has only two volumes.
+- The renewal of 8.4 s is not explained; a lease lasts 3 s.
+
 ## The space that an expansion did not free
 
 `400/expansion/4k` reported that the old servers had freed 0.79 of the moved bytes. No space leaks. With 40 servers of the same size, this
@@ -51,4 +90,5 @@ first for large epochs and then for comparisons, and no function takes 5%. In th
 seconds coincide with missing samples, which suggests that the host withheld CPU time. The next experiment is to bound an epoch's rows by the number
 of servers, since all of them install it at once.
 
-The program and its libraries now count 15 MiB in each server, instead of 10.5.
+The program and its libraries now count 15 MiB in each server, instead of 10.5: the program 5.0, libcrypto 3.5, the C and C++ runtimes 3.6.
+The server links no library of the backups. The only one that it does not need is etcd's HTTP client, with under 0.5 MiB including its dependencies.

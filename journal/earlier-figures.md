@@ -573,3 +573,161 @@ rack's rebuild at 100, had not ended when their phases did, after 18 and 43 s. T
 | A disk at 12 | Nearly all slow requests were those of the disk's own machine, where the benchmark frees the disk's 1.5 GiB of memory. | Fail the disk without freeing it. |
 | The p99 without a fault, and the peak, at 100 | Each is within 5% of its limit, which one run on these machines cannot resolve. The peak is that of six guests with 16 requests each, so it follows the round trip. | Repeat with real network interfaces. |
 | CPU per I/O | Requests arrive one at a time, so each write pays for a whole commit. The emulated disks also add a timer's wake-up per operation, which the control lacks. | Measure on real disks, and then profile. |
+
+## `bench/scale` on one machine
+
+![Latency during membership changes and power cuts, memory by chunks, and peak by servers, of release 0.1.0](scaling.png)
+
+An otherwise idle 32-core AMD EPYC virtual machine with 125 GiB, authenticated loopback TCP without TLS,
+and sparse files on tmpfs, so no figure includes the time of a real disk. Each figure is from one run. Those of
+the connections, the catalog and the gateways are of development builds, and the others of
+release 0.1.0.
+
+### Servers and maps
+
+Racks have 20 servers. The load is 20,000 verified IOPS of 4 KiB, 70% reads, open loop, from eight
+clients, and each server holds about 48 MiB.
+
+| | Limit | 400 servers | 1,000 servers |
+|---|---|---|---|
+| Start until healthy | 60 s | 17 s | 33 s |
+| Memory of the largest server (mean) | 24 MiB | 20.6 (18.0) MiB | 19.8 (17.3) MiB |
+| Idle CPU over 20 s, with monitors and etcd | 2 cores | 0.77 | 1.16 |
+| Worst second's p99 (longest I/O), no change | 20 ms | 6.4 (14) ms | 1.3 (8) ms |
+| while a server is lost and rebuilt | 20 ms | 5.1 (13) ms | 1.3 (7) ms |
+| while a rack is lost and rebuilt | 20 ms | **26** (54) ms | 8.3 (22) ms |
+| while 20 servers are added | 20 ms | 14 (37) ms | 5.6 (17) ms |
+| p99 of the lost server's partitions, whole run | | 9.7 ms | 2.0 ms |
+| From the commit of an epoch to the last server | 1 s | 0.16 s | 0.34 s |
+| Full map | 512 KiB | 273 KiB | 355 KiB |
+| Delta for one lost server | 16 KiB | 5.0 KiB | 2.4 KiB |
+| Planning a new map and then a loss | 1 s | 0.20 s | 0.14 s |
+| CPU time that the host withheld | | 5% | 0% |
+
+- The start includes a comparison of all replicas, which servers
+  [spread over time](../docs/internals/replication.md#r11-repair): 25 s at 1,000 servers.
+- Memory counts 10.5 MiB of program and libraries in every server, although they share them.
+- The latencies need free cores. They exceed the limit if other work occupies half of the machine.
+- The load's first two seconds, in which the clients connect to every server, belong to no figure.
+
+### A power cut
+
+Every process of a cluster with TLS and default settings is killed, loses its runtime directory, and starts again: once on
+all cores, and once on a quarter of them. Each server then compares its copies with about 330 peers. It
+[slows down on busy cores](../docs/internals/replication.md#r11-repair). The limits are 60 s until health is `ok` on all cores, no moved
+partition, and no disk that is called slow. One run of a development build with 1,000 servers on 32 cores took **72 s**, and met the other two.
+
+### Volumes and clients
+
+400 servers. Each of the 25,000 clients is the controller that `libkobalt` wraps, with its own copy of
+the map, its own attachment, lease renewals, connection state and retries. The 625 clients of a process
+share its thread and one socket per server and monitor, through a relay that forwards each request
+unchanged. So the monitor sees every request, but only 40 client connections.
+
+| | Limit | Measured |
+|---|---|---|
+| Creating 60,000 volumes, 256 at a time | 60 s | 3.1 s |
+| Listing them | 2 s | 0.6 s |
+| Attaching 25,000 clients at once, with the leader killed halfway | 60 s | 19 s |
+| Volumes, holders or generations lost in that failover | 0 | 0 |
+| The leader's traffic at 250, 2,500 and 25,000 IOPS | constant | 2.1, 2.1 and **3.0** MiB/s |
+| Memory of the largest server at the end | | 24.7 MiB |
+
+No I/O causes a message to a monitor. The bytes still grow, by 43% for 100 times the I/O, because
+heartbeats and lease renewals carry statistics that omit idle volumes and empty latency buckets. Their
+size has a bound that does not depend on the rate. Sending them every few renewals would shrink it.
+
+Then, at 25,000 IOPS with half writes, a server is cut off from everything but a tenth of the clients,
+and replaced. Those clients reach every server, but are denied the new map for 10 s. Afterwards the
+server returns, new clients read every block, and a scrub compares the replicas.
+
+| | Limit | Measured |
+|---|---|---|
+| Outdated writes that the deposed server accepted | | 43 |
+| Outdated requests that the other servers refused | | 870,578 |
+| Writes acknowledged with the outdated map | 0 | 0 |
+| Stale or wrong reads, in a history of 1,038,372 operations | 0 | 0 |
+| Blocks that differ between replicas | 0 | 0 |
+
+### Catalog
+
+150,000 volumes of 14 snapshots, with 62,500 attachments on 2,500 emulated gateways. A rotation creates
+one snapshot of every volume and deletes the oldest, with 128 commands pending. These figures are from
+one run on an 8-core virtual machine.
+
+| | Limit | Measured |
+|---|---|---|
+| The leader's thread, at 2,500 renewals/s | 50% | 24% |
+| Rotation | 600 s | 69 s |
+| Longest command and renewal during it | 250 ms | 148 and 175 ms |
+| The leader's memory | | 907 MiB |
+| etcd's memory and database | 2 GiB each | 288 and 51 MiB |
+| First command after the leader is killed | 5 s | 1.8 s |
+
+### Gateways
+
+2,500 gateways without volumes run the product's own reporting code against 20 servers, with TLS. These figures are
+from three 8-core virtual machines.
+
+| | Limit | Measured |
+|---|---|---|
+| The leader's thread for [link reports](../docs/operate/monitoring.md) and echoes | 10% | 2.6, 3.7, 3.1% |
+| The same with the polls for commands and keys | | 12, 20, 15% |
+| False findings | 0 | 0 |
+| Until status names a server that they cannot reach | 30 s | 15, 17, 17 s |
+
+### Connections
+
+One server has 19,000 connections, under a limit of 20,000 descriptors. Each must authenticate, and
+complete a map request and a verified read. The clients share one address, so they run in a network
+namespace with all source ports and without `TIME_WAIT`.
+
+| | Limit | Measured |
+|---|---|---|
+| The server's memory per connection, without the kernel's | 8 KiB | 6.1 KiB |
+| The same after all have reconnected | 8 KiB | 7.0 KiB |
+| Connecting all at once | | 2.2 s |
+| Reconnecting all at once | survives | 2.6 s |
+| A guest's worst-second p99 meanwhile (without a storm) | 20 ms | 9.2 (0.9) ms |
+| A guest's worst-second p99 while all close at once | | 5.1 ms |
+| Killing the server, and restarting it while all reconnect | survives | 3.1 s |
+| CPU per read of one block, at 5,000 a second on 1,000 connections, over a server that stores nothing | 1.5 | 1.47 (51 against 35 µs) |
+
+These are from one run with TLS. Two other runs gave 1.46 and 2.08 for the last row. A second server is paused while the guest is
+measured, so that each of its writes waits for the server under the storm.
+
+### Large disks
+
+Three servers with ten sparse 4 TB disks each, and one block in every chunk of four 2 TiB volumes.
+
+| | Limit | Measured |
+|---|---|---|
+| Memory with 0.5, 1.0, 1.6 and 2.1 million chunks | | 181, 333, 482 and 634 MiB |
+| Memory per full TB, extrapolated ([sparse volumes need more](../docs/internals/storage-engine.md#memory)) | 100 MiB | 98 MiB |
+| From a crash until the server serves (counts in every quorum) | 30 s | 4.5 (5.7) s |
+| Attach and first read, after a detach | 1 s | 18 ms |
+| The same after a client crash (the read alone) | 1 s + lease wait | 2.8 s (1 ms) |
+
+The 98 MiB are the fitted 302 bytes per chunk, plus a computed 29 MiB for the allocation bitmap of a
+full disk. The index cache is extra, and so are the layers of snapshots.
+
+### Extrapolation
+
+For servers with 40 TB and 5,000 guest IOPS each. *Measured* figures come from the runs above.
+*Extrapolated* ones scale those linearly, and *computed* ones follow from the design. Nothing was
+measured on more than 100 separate servers, on real disks, or with more than 25,000 clients.
+
+| | 400 servers, 25,000 clients | 1,000 servers, 62,500 clients |
+|---|---|---|
+| Server memory when full, with a 1 GiB index cache | 4.9 GiB, extrapolated | the same |
+| Server CPU at 5,000 IOPS | 0.6 cores, measured at 100 servers | the same |
+| Server network, guest payload | 150 Mbit/s in and 115 out, computed | the same |
+| Restart of a full server after a crash | 21 s plus disk reads, extrapolated | the same |
+| Descriptors per server or monitor, at most | 26,000, computed | 65,000, computed |
+| Leading monitor, CPU | 0.5 cores, measured | 1.2 cores, extrapolated |
+| Leading monitor, traffic | 3 MiB/s, measured at one I/O per client and second | 8 MiB/s, extrapolated |
+| Leading monitor, memory after all attach at once | 0.3 GiB, measured | 0.7 GiB, extrapolated |
+| Maps sent when all clients attach at once | 6.5 GiB, computed | 21 GiB, computed |
+| Time for that | 19 s, measured | 48 to 62 s, extrapolated |
+| Memory per client | 2.2 MiB, measured | 2.2 MiB, extrapolated |
+| An epoch reaches every server | 0.16 s, measured on one machine | 0.34 s, measured on one machine |

@@ -1,4 +1,4 @@
-"""Draws the curves of docs/reference/scaling.md from the --output files of the other benchmarks."""
+"""Draws curves from the --output files of the other benchmarks."""
 
 import argparse
 import json
