@@ -246,7 +246,8 @@ ClusterVersion get_required_version(MethodId method_id) {
 }
 
 PeerRole get_serving_role(MethodId method_id) {
-  if (method_id < kFirstMonitorMethodId) {
+  // Servers serve kAwaitEpoch, although its id is in the gateways' range.
+  if (method_id < kFirstMonitorMethodId || method_id == kAwaitEpoch.id) {
     return PeerRole::kServer;
   }
   return method_id < kFirstGatewayMethodId ? PeerRole::kMonitor : PeerRole::kClient;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <openssl/err.h>
 
+#include "protocol/messages/epoch_methods.h"
 #include "protocol/messages/server_methods.h"
 #include "protocol/rpc/inbound_connection.h"
 #include "protocol/rpc/test_support.h"
@@ -176,6 +177,19 @@ TEST_P(AuthenticationTest, SendsNoRequestToListenerOfAnotherRole) {
   EXPECT_THAT(call_with_credential(issue_for_role(PeerRole::kClient)),
               HasSubstr("the peer has the role client, not server"));
   EXPECT_EQ(request_count, 0U);
+}
+
+TEST_P(AuthenticationTest, ConnectionOpenedByAwaitEpochExpectsServer) {
+  server.register_method(kAwaitEpoch, [](const auto& /*request*/, Responder responder) {
+    responder.send_reply(proto::GetMapReply());
+  });
+  RpcChannel server_channel(context, "server:1");
+  const auto reply = call_and_wait(server_channel, kAwaitEpoch);
+  EXPECT_TRUE(reply) << reply.error().message;
+
+  server_authenticator.replace_credential(issue_for_role(PeerRole::kClient));
+  RpcChannel client_channel(context, "server:1");
+  EXPECT_FALSE(call_and_wait(client_channel, kAwaitEpoch));
 }
 
 TEST_P(AuthenticationTest, RefusesRecordedConnection) {
