@@ -163,6 +163,33 @@ TEST_F(ReadIndexTest, DamagedBlockIsUnknownAndKeepsItsVersion) {
   EXPECT_EQ(get_store().get_error_counts(), (DiskErrorCounts{.mismatched_block_count = 1}));
 }
 
+TEST_F(ReadIndexTest, VerifiesEachBlockOfScatteredRead) {
+  constexpr std::uint16_t kReadBlockCount = 64;
+  constexpr std::uint16_t kDamagedIndex = 37;
+  fill_volume();
+  overwrite_blocks(2 * kBlockCount);
+  write_range(kDamagedIndex, 1);
+  const Version damaged_version{1, last_sequence};
+  overwrite_blocks(kBlockCount / 8);
+  reopen_disk();
+  const ChunkFragment intact = read_range(0, kReadBlockCount);
+  ASSERT_TRUE(has_omitted_versions(intact));
+  EXPECT_TRUE(verify_checksums(intact));
+
+  reopen_disk();
+  damage_blocks([&](std::uint64_t, ByteSpan block) {
+    return identify_block(block) == BlockIdentity{{1, 0}, kDamagedIndex, damaged_version};
+  });
+  const ChunkFragment damaged = read_range(0, kReadBlockCount);
+  EXPECT_TRUE(verify_checksums(damaged));
+  EXPECT_EQ(damaged.checksums.size(), kReadBlockCount - 1);
+  EXPECT_EQ(
+      std::ranges::count(damaged.extents,
+                         BlockExtent{{kDamagedIndex, 1}, BlockContent::kUnknown, damaged_version}),
+      1);
+  EXPECT_EQ(get_store().get_error_counts(), (DiskErrorCounts{.mismatched_block_count = 1}));
+}
+
 /// The parameter tells whether the block is damaged, which makes the store repeat the read.
 class SlowReadTest : public ReadIndexTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(ReadIndex, SlowReadTest, testing::Bool());

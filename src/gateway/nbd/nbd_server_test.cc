@@ -47,6 +47,13 @@ struct TestClient {
                   .size_bytes = static_cast<std::uint32_t>(data.size())});
     send_bytes(to_byte_span(data));
   }
+  /// Produces `data` in the connection's receive space, as a socket does.
+  void send_in_place(std::string_view data) const {
+    const Buffer space = handler->get_receive_space(0);
+    ASSERT_GE(space.size(), data.size());
+    copy_bytes(to_byte_span(data), space.data());
+    send_bytes(space.get_span().first(data.size()));
+  }
 
   /// The server has read all input of a closed connection.
   void deliver_close() {
@@ -246,6 +253,30 @@ TEST_F(NbdServerTest, ParsesRequestsThatArriveByteByByte) {
   volume.complete_all();
   EXPECT_EQ(client.receive_simple_reply(7), ErrorValue::kSuccess);
   EXPECT_EQ(volume.contents.substr(512, kSectorBytes), data);
+}
+
+TEST_F(NbdServerTest, OffersOnlyTheMissingPayloadAsReceiveSpace) {
+  TestClient& client = open_session();
+  EXPECT_TRUE(client.handler->get_receive_space(0).empty());
+  client.send_request({.command = Command::kWrite, .size_bytes = 8});
+  client.send_in_place("ab");
+  client.send_bytes(to_byte_span("cde"));
+  EXPECT_EQ(client.handler->get_receive_space(0).size(), 3);
+  client.send_in_place("fgh");
+  EXPECT_TRUE(client.handler->get_receive_space(0).empty());
+  volume.complete_all();
+  EXPECT_EQ(client.receive_simple_reply(), ErrorValue::kSuccess);
+  EXPECT_EQ(volume.contents.substr(0, 8), "abcdefgh");
+}
+
+TEST_F(NbdServerTest, DropsWriteWhoseConnectionClosesDuringItsPayload) {
+  TestClient& client = open_session();
+  client.send_request({.command = Command::kWrite, .size_bytes = 8});
+  client.send_in_place("abcdefg");
+  client.deliver_close();
+  complete_requests();
+  EXPECT_EQ(client.handler, nullptr);
+  EXPECT_EQ(volume.contents.substr(0, 8), std::string(8, '\0'));
 }
 
 TEST_F(NbdServerTest, RepliesInCompletionOrder) {
@@ -712,6 +743,30 @@ TEST_F(NbdServerTest, SavedSessionRepeatsUnansweredRequestsAndKeepsPartialInput)
     EXPECT_EQ(volume.contents.substr(0, 8), "lastnext");
     volume.contents.replace(0, 8, 8, '\0');
   }
+}
+
+TEST_F(NbdServerTest, SavedSessionKeepsPayloadThatWasReceivedInPlace) {
+  Server stopping(loop, volume, gate, "disk", memory);
+  proto::NbdSession session;
+  session.set_size_bytes(kVolumeBytes);
+  TestClient& before = clients.emplace_back();
+  stopping.resume_connection(std::make_unique<TestStream>(before), session);
+  before.send_request({.command = Command::kWrite, .size_bytes = 8});
+  before.send_in_place("ab");
+  stopping.suspend_connections();
+  before.send_in_place("cde");
+  // The suspended connection has not consumed those bytes, so later ones would overwrite them.
+  EXPECT_TRUE(before.handler->get_receive_space(0).empty());
+
+  TestClient& after = clients.emplace_back();
+  server.resume_connection(std::make_unique<TestStream>(after),
+                           *stopping.get_connections().front().save_session());
+  // A resumed write starts after a delay.
+  complete_requests();
+  after.send_in_place("fgh");
+  volume.complete_all();
+  EXPECT_EQ(after.receive_simple_reply(), ErrorValue::kSuccess);
+  EXPECT_EQ(volume.contents.substr(0, 8), "abcdefgh");
 }
 
 }  // namespace
