@@ -25,7 +25,7 @@ It needs the `[compare]` [packages](../scripts/packages.txt), 48 GiB on each med
 | Depth 1 write, µs | 112 (94.9-128) | 178 (178-194) | 3660 (3180-3960) | 670 (665-754) | 5.97 (5.22-7.95) | 3.77 (3.42-4.23) |
 | 75% writes, mixed sizes, IOPS | 47.3k (43.8k-51.9k) | 61.2k (60.3k-65.4k) | 9210 (8510-9330) | 29.8k (24k-33.4k) | 1.59 (1.55-1.82) | 2.02 (1.83-2.72) |
 
-![The comparison on tmpfs](../docs/images/compare-tmpfs.png)
+![The comparison on tmpfs](compare-tmpfs.png)
 
 | On disk | libkobalt | Kobalt NBD | Ceph | Vitastor | libkobalt, times better | Kobalt NBD, times better |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -40,7 +40,7 @@ It needs the `[compare]` [packages](../scripts/packages.txt), 48 GiB on each med
 | 1 MiB reads after random writes, MiB/s | 366 (298-378) | 459 (426-479) | 1410 (1010-1540) | 1580 (1570-2210) | 0.189 (0.166-0.241) | 0.27 (0.217-0.292) |
 | 75% writes, mixed sizes, IOPS | 9920 (8780-13.2k) | 15.5k (14.2k-17k) | 5760 (5320-6050) | 3130 (2670-3850) | 1.72 (1.65-2.18) | 2.7 (2.66-2.82) |
 
-![The comparison on a disk](../docs/images/compare-disk.png)
+![The comparison on a disk](compare-disk.png)
 
 ### Method
 

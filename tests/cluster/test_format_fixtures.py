@@ -15,7 +15,6 @@ from disk_steps import count_formats, get_command_line, get_takeover_option, run
 from encryption_steps import FIXTURE_CONTENTS, get_key_directory
 from format_fixture import (
     CLUSTER_OPTIONS,
-    CRASHED_SERVER_NAMES,
     FIXTURE_DIRECTORY,
     SERVER_NAMES,
     STOPPED_SERVER_NAMES,
@@ -26,7 +25,7 @@ from format_fixture import (
 from verified_load import connect_nbd, read_range, write_range
 from wire_client import compute_crc32c
 
-RELEASES = ["0.1.0", "0.2.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0"]
 
 
 def run_in_new_process(function, *arguments):
@@ -103,13 +102,17 @@ def test_cluster_of_a_release_opens_with_all_data(
     start_cluster, take_over_server, release, catalog_source
 ):
     cluster = start_cluster(**CLUSTER_OPTIONS)
-    command_lines = {name: get_command_line(cluster, name) for name in CRASHED_SERVER_NAMES}
+    # These need no takeover option. From 0.3.0 on, a new leader trusts no earlier clean stop.
+    stopped_names = STOPPED_SERVER_NAMES if release in ("0.1.0", "0.2.0") else []
+    command_lines = {
+        name: get_command_line(cluster, name) for name in SERVER_NAMES if name not in stopped_names
+    }
     manifest = load_fixture(cluster, FIXTURE_DIRECTORY / f"{release}.tar.xz")
     if catalog_source == "etcd":
         for entry in manifest["etcd"]:
             call_etcd(cluster, "put", entry)
-        # Every server has moved to another address. Those that stopped cleanly need no option.
-        cluster.try_start_processes("monitor-1", *STOPPED_SERVER_NAMES, "gateway-1", "--timeout=1s")
+        # Every server has moved to another address.
+        cluster.try_start_processes("monitor-1", *stopped_names, "gateway-1", "--timeout=1s")
         for name, command_line in command_lines.items():
             take_over_server(cluster, name, command_line)
     else:
