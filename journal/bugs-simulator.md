@@ -110,3 +110,9 @@ it too. Fix: `copy_bytes`.
   so the cluster counted as healthy, and the next round wiped a second replica, which the fault model
   excludes. The wait for health now also requires that no more servers count as up than are running.
   `kobalt wait --healthy` never had this gap, because every server must answer its check.
+
+## A survivor that had never been current
+
+`read_from_one_survivor_after_rebuild` failed in 3 of 178 seeds, and a changed schedule moved one of them into the 20 that the tests run.
+A trace showed that the client's only currency check had ended without the survivor's late digest, so the scenario's premise did not hold.
+It now reads until further checks have run. Its condition is unchanged. One seed of 562 still fails: there the same replica is late in every check.

@@ -152,6 +152,10 @@ void read_from_one_survivor_after_rebuild(Scheduler& scheduler) {
   parameters.monitor.lease_duration = 3s;
   Simulation simulation(scheduler, parameters);
   establish_current_replicas(simulation);
+  // A check ends without a late third digest, and the next one follows 64 reads later.
+  for (int round = 0; round < 256; ++round) {
+    simulation.workload.cover_volumes(OperationKind::kRead);
+  }
   const auto [lost, survivor, other_survivor] = shuffle_replicas(simulation);
   lost->crash_process();
   wait_until_replaced(simulation, *lost);
