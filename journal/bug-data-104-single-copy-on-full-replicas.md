@@ -9,7 +9,7 @@ An overwrite needs no space and keeps its data, so the older block was zeros, or
 | What A knows of a write for which it has no room | What A does |
 |---|---|
 | It is sealed, or the third replica, C, has its data. | A omits the data. |
-| Its holder has reported its positions since the restart. | A does without it, because it has lost no acknowledgement of that generation. |
+| Its holder has reported its positions since the restart, and it [hides no earlier holder's write](bug-data-160-write-hidden-by-skipped-write.md). | A does without it, because it has lost no acknowledgement of that generation. |
 | Neither | The chunk waits until a replica has room (HANG-150). If B's copy is damaged meanwhile, the write is [undecided](bug-data-101-damaged-stray-write.md), and the older block survives. |
 
 | Option | Verdict |

@@ -1,5 +1,8 @@
 """A write that was never acknowledged has reached the only replica with room for it (DATA-104)."""
 
+import contextlib
+
+import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
 from test_awaited_members import delete_position_files
@@ -14,10 +17,24 @@ from verified_load import (
     read_range,
     start_write,
     wait_for_export,
+    write_range,
 )
 
 # It exceeds the reserve of the small disks, and spares the chunk's first block.
 STRAY_DATA = NEW_BLOCK * (CHUNK_BYTES // BLOCK_BYTES - 1)
+
+
+def send_stray_write(cluster, handle, server_name):
+    """Returns the write's cookie once the server has stored its data."""
+    cookie = start_write(handle, BLOCK_BYTES, STRAY_DATA)
+    (path,) = cluster.get_disk_paths(server_name)
+
+    def has_stored_write():
+        handle.poll(0)
+        return path.read_bytes().count(NEW_BLOCK) * BLOCK_BYTES >= len(STRAY_DATA)
+
+    wait_until(has_stored_write, f"{server_name} stores the write")
+    return cookie
 
 
 def store_stray_write(start_cluster):
@@ -36,14 +53,7 @@ def store_stray_write(start_cluster):
     assert not all(try_write(filler, offset, data) for offset in range(0, 256 * MIB, len(data)))
     cluster.kill_processes("server-1", "server-2")
     handle = connect_nbd(uri)
-    start_write(handle, BLOCK_BYTES, STRAY_DATA)
-    (path,) = cluster.get_disk_paths("server-4")
-
-    def has_stored_write():
-        handle.poll(0)
-        return path.read_bytes().count(NEW_BLOCK) * BLOCK_BYTES >= len(STRAY_DATA)
-
-    wait_until(has_stored_write, "server-4 stores the write")
+    send_stray_write(cluster, handle, "server-4")
     cluster.kill_processes("gateway-1")
     cluster.stop_processes("server-4")
     return cluster, uri
@@ -78,3 +88,60 @@ def test_write_with_one_copy_destroys_no_block(start_cluster, is_damaged):
         bytes(data[start : start + BLOCK_BYTES]) for start in range(0, len(data), BLOCK_BYTES)
     }
     assert blocks <= {NEW_BLOCK, bytes(BLOCK_BYTES)}
+
+
+def test_failed_write_hides_no_lost_write_of_an_earlier_holder(start_cluster):
+    """DATA-160. Server 1 misses the first write, server 4 loses it, and server 5 overwrites it."""
+    cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=16)
+    for disk_size in ("68M", "256M"):
+        cluster.run_dev("add", "--servers", 1, "--disk-size", disk_size)
+    for server_id in (2, 3):
+        cluster.run_kobalt("server", "drain", server_id)
+        cluster.wait_until_replaced(f"server-{server_id}")
+    cluster.wait_until_healthy()
+    handle = connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES))
+    filler = connect_nbd(cluster.create_and_attach_volume(256 * MIB, "filler"))
+    data = OLD_BLOCK * 64
+    full_offset = next(
+        offset for offset in range(0, 256 * MIB, len(data)) if not try_write(filler, offset, data)
+    )
+    # Server 1 was full before these blocks were written.
+    filler.trim(MIB + len(data), full_offset - MIB)
+    wait_until(lambda: try_write(filler, full_offset - MIB, data), "server-4 has room")
+    cluster.run_kobalt("volume", "detach", "filler")
+
+    cluster.kill_processes("monitor-1")
+    (path,) = cluster.get_disk_paths("server-4")
+    cluster.pause_processes("server-4")
+    image = path.read_bytes()
+    cluster.resume_processes("server-4")
+    # Server 4's reserve will take an arbitrary part of the stray write.
+    offsets = range(BLOCK_BYTES, CHUNK_BYTES, 12 * BLOCK_BYTES)
+    for offset in offsets:
+        write_range(handle, offset, OLD_BLOCK)
+    cluster.kill_processes("server-4")
+    path.write_bytes(image)
+    delete_position_files(cluster)
+    cluster.try_start_processes("monitor-1", "--timeout=2s")
+    cluster.wait_for_problem("server 4 is down")
+    cluster.run_kobalt("volume", "detach", "disk")
+    # This process has the position that would expose the lost write.
+    cluster.stop_processes("gateway-1")
+    cluster.try_start_processes("gateway-1", "--timeout=2s")
+
+    uri = wait_until(
+        lambda: cluster.run_kobalt("volume", "attach", "disk", check=False).stdout.strip(),
+        "the gateway has the volume",
+    )
+    handle = connect_nbd(uri)
+    cookie = send_stray_write(cluster, handle, "server-5")
+    cluster.try_start_processes("server-4", "--timeout=2s")
+    with contextlib.suppress(nbd.Error):
+        is_completed(handle, cookie, 3 * STALL_SECONDS)
+    chunk = bytearray(CHUNK_BYTES)
+    cookie = handle.aio_pread(chunk, 0)
+    if not is_completed(handle, cookie, 3 * STALL_SECONDS):
+        cluster.run_kobalt("volume", "delete", "filler")
+        assert is_completed(handle, cookie, TIMEOUT_SECONDS)
+    blocks = {bytes(chunk[offset : offset + BLOCK_BYTES]) for offset in offsets}
+    assert blocks <= {OLD_BLOCK, NEW_BLOCK}

@@ -188,11 +188,14 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   }
 
   /// A full copy that may lack an acknowledged write does without the writes that it cannot omit,
-  /// if their holder has shown that this disk lost none of its acknowledgements.
+  /// if their holder has shown that this disk lost none of its acknowledgements. At the source,
+  /// such a write may have replaced an acknowledged one of an earlier holder, unless there was
+  /// none or this copy has the holder's seal.
   void skip_verified_writes() {
     const auto is_verified = [this](Version version) {
       return context_.holder_reports.is_generation_verified(request_.key.volume_id,
-                                                            version.generation);
+                                                            version.generation) &&
+             (version.generation == 1 || version.generation == own_image_.get_seal().generation);
     };
     if (request_.space_policy != SpacePolicy::kUseReserveOrOmitData ||
         !context_.may_lack_acknowledged_write(request_.key) ||
