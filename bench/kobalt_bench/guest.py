@@ -17,7 +17,8 @@ from kobalt_bench.control import TIMEOUT_SECONDS, BenchmarkError, run_program, w
 IMAGE_DIRECTORY = REPOSITORY_DIRECTORY / "build/guest-kernel"
 KERNEL_PATH = IMAGE_DIRECTORY / "vmlinuz"
 INIT_PATH = Path(__file__).with_name("guest_init.sh")
-KERNEL_COMMAND_LINE = "console=ttyS0 quiet"
+# Without no_timer_check, the kernel panics if a busy host delays its first timer interrupts.
+KERNEL_COMMAND_LINE = "console=ttyS0 quiet no_timer_check"
 # Under emulation, QEMU 7.2 sometimes corrupts the memory of a migrating guest if its size is round.
 MEMORY_KIB = 128 * 1024 + 8
 # In the order of their dependencies.

@@ -79,7 +79,7 @@ def start_device_host(cluster, directory):
             "-initrd",
             build_initramfs(cluster, directory),
             "-append",
-            "console=ttyS0 quiet panic=-1",
+            "console=ttyS0 quiet no_timer_check panic=-1",
         ),
         *("-nic", "user,model=virtio-net-pci,ipv6=off", "-serial", f"file:{console_path}"),
         *("-chardev", f"socket,id=commands,fd={guest_end.fileno()}", "-serial", "chardev:commands"),

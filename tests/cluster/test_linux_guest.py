@@ -35,7 +35,7 @@ def build_qemu_command(uri):
     return [
         *("qemu-system-x86_64", "-accel", "tcg", "-M", "q35", "-m", "256", "-nic", "none"),
         *("-display", "none", "-serial", "stdio", "-kernel", KERNEL_PATH),
-        *("-append", "console=ttyS0 quiet root=/dev/nvme0n1 rootwait rw init=/init"),
+        *("-append", "console=ttyS0 quiet no_timer_check root=/dev/nvme0n1 rootwait rw init=/init"),
         *("-drive", f"if=none,id=disk,{disk_options}", "-device", "nvme,drive=disk,serial=1"),
     ]
 
