@@ -97,6 +97,19 @@ def test_flatten_fails_until_a_lost_block_is_overwritten(cluster):
     cluster.run_kobalt("volume", "flatten", "disk")
 
 
+def test_read_does_not_wait_for_an_unavailable_origin_block_that_is_overwritten(cluster):
+    contents = create_clone(cluster, MIB)
+    cluster.wait_until_healthy()
+    write_volume(cluster, "disk", 0, NEW_BLOCK)
+    down_name, *damaged_names = cluster.get_names("server")
+    cluster.kill_processes(down_name)
+    paths = [path for name in damaged_names for path in cluster.get_disk_paths(name)]
+    assert flip_bits(paths, lambda _offset, block: block == contents[:BLOCK_BYTES]) >= len(paths)
+    handle = connect_nbd(cluster.attach_volume("disk"))
+    expected = NEW_BLOCK + contents[BLOCK_BYTES : 2 * BLOCK_BYTES]
+    assert read_range(handle, 0, len(expected)) == expected
+
+
 def test_delta_across_a_flatten_holds_only_the_changes(cluster):
     contents = create_clone(cluster, 8 * MIB)
     cluster.run_kobalt("snapshot", "create", "disk@first")

@@ -67,7 +67,9 @@ void CloneOverlay::read_clone_blocks(const ChunkRead& request, Callback<ChunkFra
 }
 
 std::shared_ptr<CloneOverlay::Prefetch> CloneOverlay::start_prefetch(const ChunkRead& request) {
-  if (request.content != ReadContent::kData ||
+  // A prefetch of several blocks could stall on one that the clone has overwritten, while it holds
+  // the cache's claims for those that the read needs.
+  if (request.content != ReadContent::kData || request.range.block_count > 1 ||
       (request.chunk_index < has_own_blocks_.size() && has_own_blocks_[request.chunk_index])) {
     return nullptr;
   }
