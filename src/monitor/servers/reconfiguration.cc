@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/mutation.h"
+#include "monitor/status/awaited_members.h"
 
 namespace kobalt {
 namespace {
@@ -201,7 +202,12 @@ bool Reconfiguration::is_move_obsolete(PartitionId partition_id) const {
   const auto failed_count = std::ranges::count_if(row.get_members(), [&](ServerId server_id) {
     return tracker_.get_copy_state(server_id, partition_id) == CopyState::kFailed;
   });
-  return failed_count > 1 || std::ranges::any_of(row.target, is_unusable) ||
+  // So do a failed copy and one that may lack an acknowledged write. Dropping the move ends that
+  // deadlock unless both are replicas.
+  const bool causes_deadlock =
+      failed_count == 1 && is_failed_copy_awaited(tracker_, row, partition_id) &&
+      !is_failed_copy_awaited(tracker_, {.replicas = row.replicas}, partition_id);
+  return failed_count > 1 || causes_deadlock || std::ranges::any_of(row.target, is_unusable) ||
          std::ranges::any_of(row.target, is_leaving_and_down) ||
          !has_usable_majority(row.target, partition_id) ||
          row.target.size() < get_survivors(partition_id).size();
@@ -312,6 +318,12 @@ void Reconfiguration::begin_move(PartitionId partition_id, const ServerSet& targ
   const std::size_t min_target_size = std::min<std::size_t>(kReplicaCount, replicas.size() + 1);
   if (target.size() < min_target_size || !std::ranges::all_of(target, is_usable) ||
       !has_usable_majority(replicas, partition_id) || !has_usable_majority(target, partition_id)) {
+    return;
+  }
+  // Until every row is confirmed, a blank server marks each copy that it gets as failed, so
+  // is_move_obsolete would drop this move again.
+  if (state_.get_history().get_unconfirmed_count() > 0 &&
+      has_waiting_copy(tracker_, map_.rows[partition_id], partition_id)) {
     return;
   }
   bool is_blocked = false;

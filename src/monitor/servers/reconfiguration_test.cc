@@ -42,6 +42,14 @@ class ReconfigurationTest : public MonitorFixture {
     }
   }
 
+  void report_unverified(ServerId server_id) {
+    proto::HeartbeatRequest heartbeat = make_heartbeat(server_id);
+    heartbeat.mutable_report()->add_incomplete(0);
+    heartbeat.mutable_report()->add_recovering(0);
+    heartbeat.mutable_report()->add_unverified(0);
+    tracker.record_heartbeat(heartbeat);
+  }
+
   void replace_server(ServerId server_id) {
     advance_time(options.failure_timeout, {server_id});
     commit_edit([&](ChangeDraft& draft) {
@@ -183,6 +191,30 @@ TEST_F(ReconfigurationTest, DropsMoveWhenSecondMemberLosesItsDisk) {
   report_copy(3, CopyState::kFailed);
   run_epoch({1, 2, 4});
   EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 3}}));
+}
+
+TEST_F(ReconfigurationTest, DropsMoveWhoseFailedTargetIsAwaited) {
+  run_epoch({1, 2, 4});
+  report_copy(4, CopyState::kFailed);
+  report_unverified(2);
+  run_epoch({1, 2, 4});
+  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 3}}));
+}
+
+TEST_F(ReconfigurationTest, DropsMoveWhoseTargetAwaitsFailedReplica) {
+  run_epoch({1, 2, 4});
+  report_copy(2, CopyState::kFailed);
+  report_unverified(4);
+  run_epoch({1, 2, 4});
+  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 3}}));
+}
+
+TEST_F(ReconfigurationTest, KeepsMoveWhileReplicaAwaitsFailedReplica) {
+  run_epoch({1, 2, 4});
+  report_copy(3, CopyState::kFailed);
+  report_unverified(2);
+  run_epoch({1, 2, 4});
+  EXPECT_TRUE(get_row().is_moving());
 }
 
 TEST_F(ReconfigurationTest, RetainsCopyUntilReplicatedAndReusesServerOnlyAfterDeletion) {

@@ -56,16 +56,20 @@ bool is_verification_blocked(const ServerTracker& tracker, const PartitionRow& r
          });
 }
 
-bool is_failed_copy_awaited(const ServerTracker& tracker, const PartitionRow& row,
-                            PartitionId partition_id) {
-  const auto is_failed = [&](ServerId id) { return has_failed_copy(tracker, id, partition_id); };
-  const auto is_waiting = [&](ServerId id) {
+bool has_waiting_copy(const ServerTracker& tracker, const PartitionRow& row,
+                      PartitionId partition_id) {
+  return std::ranges::any_of(row.get_members(), [&](ServerId id) {
     const ServerView& view = tracker.get_view(id);
     return tracker.is_up(id) && (view.unverified_partitions.contains(partition_id) ||
                                  view.partitions_with_dropped_writes.contains(partition_id));
-  };
-  const MemberList member_ids = row.get_members();
-  return std::ranges::any_of(member_ids, is_failed) && std::ranges::any_of(member_ids, is_waiting);
+  });
+}
+
+bool is_failed_copy_awaited(const ServerTracker& tracker, const PartitionRow& row,
+                            PartitionId partition_id) {
+  const auto is_failed = [&](ServerId id) { return has_failed_copy(tracker, id, partition_id); };
+  return std::ranges::any_of(row.get_members(), is_failed) &&
+         has_waiting_copy(tracker, row, partition_id);
 }
 
 std::vector<proto::Finding> list_awaited_members(const ClusterState& state,

@@ -13,6 +13,10 @@ namespace kobalt {
 bool is_verification_blocked(const ServerTracker& tracker, const PartitionRow& row,
                              ServerId server_id, PartitionId partition_id);
 
+/// Returns whether a member that is up waits for the other members.
+bool has_waiting_copy(const ServerTracker& tracker, const PartitionRow& row,
+                      PartitionId partition_id);
+
 /// Returns whether one member waits for another, which is up without a usable copy.
 bool is_failed_copy_awaited(const ServerTracker& tracker, const PartitionRow& row,
                             PartitionId partition_id);
