@@ -5,7 +5,7 @@ import shutil
 import nbd
 import pytest
 from dev_cluster import BLOCK_BYTES, MIB, run_command, wait_until
-from test_awaited_members import check_read_waits_until
+from test_awaited_members import check_read_waits_until, delete_position_files
 from test_upgrade import (  # noqa: F401
     CURRENT,
     get_upgrade_status,
@@ -243,3 +243,25 @@ def test_founder_does_not_finalize_the_upgrade(start_previous_cluster, previous)
     delete_disks(cluster, "server-4")
     try_start_as(CURRENT, cluster, "server-4")
     cluster.wait_until_healthy()
+
+
+def test_rebuild_onto_a_rebooted_server_commits_while_rows_are_unconfirmed(start_cluster):
+    cluster = start_cluster(servers=5, disks=2, disk_size="64M", partitions=128, rebuild_delay="3s")
+    create_detached_volume(cluster)
+    cluster.kill_processes("etcd-1", "monitor-1", *cluster.get_names("server"))
+    shutil.rmtree(cluster.directory / "etcd-1")
+    path = cluster.get_disk_paths("server-1")[0]
+    path.write_bytes(bytes(path.stat().st_size))
+    cluster.try_start_processes("etcd-1", "monitor-1", "server-2", "server-3", "--timeout=2s")
+    cluster.wait_for_status_error("cluster recover")
+    cluster.run_kobalt(
+        "cluster", "recover", "--timeout=5s", "--confirm-data-loss", "--from-outdated-archive"
+    )
+    cluster.try_start_processes("server-1", "--timeout=4s")
+    delete_position_files(cluster)
+    cluster.try_start_processes("server-4", "--timeout=2s")
+    cluster.wait_for_problem("server 5 is down; its partitions go to other servers")
+    wait_until(
+        lambda: cluster.get_status()["partitions"]["degraded"] == 0,
+        "the partitions with two complete replicas are rebuilt",
+    )

@@ -199,13 +199,15 @@ bool Reconfiguration::is_move_obsolete(PartitionId partition_id) const {
   };
   // Two members with failed disks wait for each other (rule R10). At most one of them is a replica,
   // so dropping the move lets it recover.
-  const auto failed_count = std::ranges::count_if(row.get_members(), [&](ServerId server_id) {
+  const auto is_failed = [&](ServerId server_id) {
     return tracker_.get_copy_state(server_id, partition_id) == CopyState::kFailed;
-  });
+  };
+  const auto failed_count = std::ranges::count_if(row.get_members(), is_failed);
   // So do a failed copy and one that may lack an acknowledged write. Dropping the move ends that
-  // deadlock unless both are replicas.
+  // deadlock unless both are replicas. The commit ends it if the failed copy leaves.
   const bool causes_deadlock =
-      failed_count == 1 && is_failed_copy_awaited(tracker_, row, partition_id) &&
+      failed_count == 1 && std::ranges::any_of(row.target, is_failed) &&
+      is_failed_copy_awaited(tracker_, row, partition_id) &&
       !is_failed_copy_awaited(tracker_, {.replicas = row.replicas}, partition_id);
   return failed_count > 1 || causes_deadlock || std::ranges::any_of(row.target, is_unusable) ||
          std::ranges::any_of(row.target, is_leaving_and_down) ||

@@ -209,6 +209,14 @@ TEST_F(ReconfigurationTest, DropsMoveWhoseTargetAwaitsFailedReplica) {
   EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 3}}));
 }
 
+TEST_F(ReconfigurationTest, KeepsMoveWhoseTargetAwaitsFailedReplicaThatLeaves) {
+  run_epoch({1, 2, 4});
+  report_copy(3, CopyState::kFailed);
+  report_unverified(4);
+  run_epoch({1, 2, 4});
+  EXPECT_TRUE(get_row().is_moving());
+}
+
 TEST_F(ReconfigurationTest, KeepsMoveWhileReplicaAwaitsFailedReplica) {
   run_epoch({1, 2, 4});
   report_copy(3, CopyState::kFailed);
