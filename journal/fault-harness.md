@@ -169,6 +169,35 @@ another seed for the load.
 | 3be3825 | One machine, 420 s, seeds 106 to 108 | 1,008,397, 906,317 and 900,654 | 14.7, 14.1 and 14.7 |
 | 3be3825 | Separate machines: power losses; partitions | 1,023,371 and 873,682 | 10.3 and 36.4 |
 
+## The check before release 0.3.0, at commit aa73d408
+
+The runs used tmpfs and 16 cores of one machine, with CPU priority over other work. Three used the harness. Three used a second recorder,
+which is not in this repository. It adds power loss on FUSE disks, full clusters, libkobalt and requests of up to 5.5 MiB.
+No run returned wrong data or an unexpected error, and no daemon exited by itself. Later commits have no run here.
+
+| Recorder | Run | Seed | Requests | Faults | Longest request | Result |
+|---|---|---|---|---|---|---|
+| Harness | Without TLS | 7304 | 264,516 | 23 | 16.2 s, while four servers and a gateway stopped in turn and restarted without monitors | Passed |
+| Harness | `--tls --encrypt` | 7302 | 405,382 | 43 | 9.5 s, with one server outdated and one paused | Passed |
+| Harness | `--tls`, from an upgrade of 0.2.0 | 7301 | 317,565 | 73 | 23.9 s, in a queue of 256 KiB reads behind a limit of 2.3 MiB/s | Passed |
+| Second | Large requests, 11 clones and 10 flattenings | 7303 | 93,961 | 33 | 10.5 s, while its gateway was paused | Passed |
+| Second | TLS, 8 partitions, large requests | 4 | 85,364 | 22 | 71.0 s, until an operator's command | 436 stalls, and 65 samples of `unavailable` |
+| Second | The same, with that command automated | 4 | 108,106 | 27 | 16.4 s, until that command | Passed |
+
+The second recorder's search skipped 5,165 of 6,517,158 block accesses, where too many writes overlapped.
+
+**The stalls of seed 4 are not caused by load,** as an earlier run on an overloaded machine had suggested. Three servers lose power while a fourth
+gets an old copy of its disk. Four of the eight partitions then [wait for that disk](../docs/reference/guarantees.md#waiting-for-a-dead-server),
+which 0.2.0 did not do and the recorder did not expect. Status named the disk and printed `disk remove --confirm-data-loss`. All stalled requests completed
+within a second of that command, and no acknowledged write was lost. In the repetition the recorder ran the printed command itself, and
+excused the stalls until then. It found no other stall of 5 s without a fault of the gateway or of two members.
+
+| Promises of [guarantees.md](../docs/reference/guarantees.md) | Coverage by these records |
+|---|---|
+| 1 to 4, 6 to 8, 12, 13, 15, 17 to 21, 25, 26, 29, 39 | Checked. For 20, only the upper bound; for 25, only reads. |
+| 5, 9 to 11, 16, 22, 30, 32 to 36, 38, 40 | Only by their effect on the histories, as far as runs of a few minutes drew their faults. There were 14 availability probes. |
+| 14, 23, 24, 27, 28, 31, 37, 41 to 43, and the bound of 100 ms | Not checked |
+
 ## Earlier runs on one machine
 
 32 shared cores, with a load average of 20 to 160 from other work.
