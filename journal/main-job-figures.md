@@ -68,3 +68,43 @@ only 0.79 of the moved bytes, where the benchmark requires 0.95. Whether the res
   show whether [bound loops](server-threads.md#binding-loops-to-threads) suffer more from preemption.
 - The rebuild rate at half of the peak reaches 120 MB/s in one of two runs, for both commits.
 - Not measured: the servers' split threshold of 90% against 65%, and the cost of the additional epochs on six servers.
+
+## Commit `9851286`
+
+Three alternating runs against `dc04b8a` on an idle 32-core machine. The full record was lost, and only this summary remains.
+
+| | Baseline | `9851286` |
+|---|---|---|
+| 4 KiB: peak, thousand IOPS | 221, 200, 209 | 470, 484, 498 |
+| 4 KiB: CPU µs per I/O | 95 to 100 | 46 to 51 |
+| 4 KiB at 172,000 IOPS: all, before | | 14, 13, 16 |
+| The same, after | | 3.5, 3.5, 3.4 |
+| Mixed: peak, thousand IOPS | 54 | 59, 57, 61 |
+| Mixed: CPU µs per I/O, servers + gateways | | about 260 + 165 |
+| Mixed at 42,000 IOPS: all, after | | 55, 453, 32 |
+
+## Release 0.3.0
+
+[Performance](../docs/reference/performance.md#the-main-job) and [failures](../docs/reference/failures.md#measurements) list every run of
+`aa73d408`. The baseline is now release 0.2.0 itself, whose programs run under the current benchmark with `--bin-directory`.
+Each command ran 4 KiB and then mixed sizes. The host withheld 2.9, 7.4 and 3.2 s from the baseline, and 3.1, 1.8 and 22.2 s from
+`aa73d408`. In the comparison with the first version, on another machine, it withheld under 0.5 s per run.
+
+Each second's p99 of all guests from the kill on:
+
+```text
+4 KiB, 0.2.0, 1: 7 6 6 7 6 12 151 302 369 554 638 654 671 688 638 569 336 90
+4 KiB, 0.3.0, 1: 1 1 1 1 1 4 3 3 2 2 1 1
+mixed, 0.2.0, 1: 10 11 9 10 9 14 92 38 23 26 27 18 20 43 38 16
+mixed, 0.3.0, 1: 7 6 7 7 6 6 12 12 9 9 10 8 8
+mixed, 0.3.0, 3: 9 8 8 10 9 10 35 15 19 17 20 17 15 10
+```
+
+Not explained, and not profiled:
+
+- At 4 KiB on six servers, the worst second is before the fault in every run, in `bench/failures` too. In the fresh profile, which
+  reports it apart, it is the load's first second: 12 to 21, against 0.7 to 0.9 for the rest until the kill.
+- In the fresh profile the servers use 24 to 26 µs per I/O, against the first version's 9 to 10, for the same peak.
+
+Not measured on this commit: a loss at 80% of its own peak, the main job on 40 servers, the `huge-*` cases, a rack's loss,
+`bench/guest_speed`, `bench/overload` and `bench/snapshots`.
