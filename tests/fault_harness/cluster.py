@@ -4,6 +4,7 @@ import re
 import shutil
 import signal
 import subprocess
+import tempfile
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -103,6 +104,8 @@ class Cluster:
         self.daemons: list[Daemon] = []
         self._bin_directory = bin_directory
         self._config_path = directory / "kobalt.toml"
+        # A restart without monitors trusts only files on tmpfs.
+        self._runtime_directory = tempfile.mkdtemp(prefix="kobalt-faults-", dir="/dev/shm")
         self._last_server_id = 0
         self._executor = ThreadPoolExecutor(max_workers=1)
         self._deferred_commands: list[Future[str]] = []
@@ -152,6 +155,7 @@ class Cluster:
                     daemon.terminate_process()
         self.record_exits()
         self.network.delete_namespaces()
+        shutil.rmtree(self._runtime_directory)
 
     def get_daemons(self, *roles: str) -> list[Daemon]:
         return [daemon for daemon in self.daemons if daemon.role in roles]
@@ -264,7 +268,7 @@ class Cluster:
         # The short rebuild delay lets faults of a few seconds start rebuilds.
         run_command(
             f"cluster init {etcd_hosts} --etcd-port={ETCD_CLIENT_PORT} --partitions=1024 "
-            f"--rebuild-delay=5s --runtime-directory={self.directory / 'run'} "
+            f"--rebuild-delay=5s --runtime-directory={self._runtime_directory} "
             + ("" if self._has_tls else "--no-tls ")
             + ("" if self.starts_encrypted else "--no-encrypt")
         )
