@@ -103,6 +103,11 @@ void DiskController::apply_directives(const proto::DiskOrders& orders) {
     if (report != heartbeat.disks().end() && report->partition_count() == 0 &&
         (!report->is_registered() ||
          absl::c_linear_search(orders.released_disk_ids(), directive.disk_id()))) {
+      // The path of an unseen disk is a guess. Another guess would undo a `disk add` of that path.
+      if (directive.goal() == proto::DISK_GOAL_REMOVE && !report->path().empty() &&
+          !removed_disk_ids_.insert(directive.disk_id()).second && report->is_unseen()) {
+        continue;
+      }
       directive.goal() == proto::DISK_GOAL_REMOVE
           ? components_.disks.remove_path(report->path())
           : components_.disks.close_for_conversion(directive.disk_id());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "protocol/rpc/responder.h"
 #include "server/disk/disk_set.h"
 #include "server/disk_balancer.h"
@@ -41,6 +43,8 @@ class DiskController {
   Components components_;
   DiskBalancer balancer_;
   std::vector<int> followed_disks_;
+  /// The disks whose path this process has removed.
+  absl::btree_set<std::uint64_t> removed_disk_ids_;
 
   proto::SalvageOrder salvage_order_;
   std::vector<PartitionId> salvaged_partitions_;
