@@ -8,3 +8,4 @@
   `begin_move` examines only the replicas, so it begins the move again.
 - **Fix.** The monitors keep a move whose failed member is outside the target.
 - **Test.** `test_rebuild_onto_a_rebooted_server_commits_while_rows_are_unconfirmed`.
+- **Remains, by reading only.** In a drain, a blank replica that leaves and an unverified target still wait for each other, as before HANG-200. The row serves from the other two.

@@ -48,3 +48,27 @@ Six servers and 36 guests on an idle AMD machine, three runs of 1.5 s on one clu
 
 The loss at 4 KiB is within the noise of 10%, so these runs cannot confirm the goal of 5%. At 1 MiB the servers use 6% more CPU time for reads and
 11% more for writes. On the Intel machine the cipher had 6% of the servers' samples at 4 KiB, 15% for 1 MiB reads and 18% for writes.
+
+## Through vhost-user, on contended cores
+
+Three alternating runs of `61ef8be4` on 12 cores. Other work was meant to stay off those cores and did not, as the times at depth 1 show.
+So this table only bounds the ratio at 70% reads: it is nearer to 1 than to the goal of 3.
+
+| On tmpfs | Kobalt | Vitastor | Kobalt, times better |
+| --- | --- | --- | --- |
+| 4 KiB, 70% reads, IOPS | 100k (70.3k-107k) | 78.9k (72.9k-116k) | 0.965 (0.92-1.27) |
+| 4 KiB, 70% reads, CPU µs per I/O | 69.6 (68.4-78.3) | 87 (74.9-88.5) | 1.13 (1.09-1.25) |
+| 4 KiB, 70% reads, p99 of reads, µs | 9760 (9630-11.7k) | 9370 (5470-10.9k) | 0.933 (0.56-0.973) |
+| 4 KiB, 70% reads, p99 of writes, µs | 8720 (8720-10.8k) | 22.2k (12.3k-22.7k) | 2.1 (1.41-2.54) |
+| The same at an equal rate, IOPS | 35.4k (35.2k-35.4k) | 35.4k (35.2k-35.4k) | 1 (0.999-1) |
+| At that rate, p99 of reads, µs | 5010 (4420-8220) | 4080 (2240-6260) | 0.496 (0.448-1.41) |
+| 4 KiB, 70% reads, Zipf, IOPS | 90.6k (86.4k-125k) | 51.1k (46.9k-95.1k) | 1.69 (1.31-1.93) |
+| 4 KiB writes, IOPS | 54.8k (54k-62.5k) | 45.7k (38.3k-56k) | 1.2 (1.12-1.41) |
+| 4 KiB writes, CPU µs per I/O | 110 (106-113) | 119 (116-129) | 1.13 (1.05-1.14) |
+| 4 KiB reads, IOPS | 34.9k (30.9k-61.9k) | 60.6k (57k-70.4k) | 0.612 (0.51-0.879) |
+| Depth 1 read, µs | 1870 (1560-2050) | 1060 (919-1100) | 0.569 (0.535-0.59) |
+| Depth 1 write, µs | 1360 (329-2620) | 1050 (816-1930) | 1.42 (0.312-3.19) |
+| 1 MiB writes, MiB/s | 676 (674-717) | 741 (634-904) | 0.91 (0.748-1.13) |
+| 1 MiB reads, MiB/s | 512 (509-518) | 1190 (1180-1420) | 0.43 (0.361-0.437) |
+| 75% writes, mixed sizes, IOPS | 18.2k (16.6k-21k) | 19.2k (15.7k-19.3k) | 1.06 (0.947-1.09) |
+| A server's memory, MiB | 21.4 (21.1-21.5) | 48.1 (48.1-48.1) | 2.25 (2.24-2.28) |

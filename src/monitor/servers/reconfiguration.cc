@@ -204,7 +204,7 @@ bool Reconfiguration::is_move_obsolete(PartitionId partition_id) const {
   };
   const auto failed_count = std::ranges::count_if(row.get_members(), is_failed);
   // So do a failed copy and one that may lack an acknowledged write. Dropping the move ends that
-  // deadlock unless both are replicas. The commit ends it if the failed copy leaves.
+  // deadlock unless both are replicas. The commit of a rebuild removes a lost replica.
   const bool causes_deadlock =
       failed_count == 1 && std::ranges::any_of(row.target, is_failed) &&
       is_failed_copy_awaited(tracker_, row, partition_id) &&
