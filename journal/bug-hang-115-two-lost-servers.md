@@ -44,3 +44,8 @@ One implementation was abandoned. It made a recovery from an outdated archive wa
 It prints one `kobalt cluster accept-loss` command with the partitions and the servers that it gives up, and counts the partitions that have no
 other copy, or only a deficient one. Above 16 partitions the command has no list, and applies to all that have lost a majority.
 A command that was copied earlier is refused if it would give up a further server. Status cannot name the lost writes, for the reason above.
+
+## The cost of the printed command
+
+With all six servers down, every status planned 65,536 partitions. That took 80% of a sanitized leader's samples, and on busy cores the
+monitors then took the lead from each other for two minutes. Status now prints no command beyond 16,384 partitions.

@@ -139,18 +139,25 @@ ServerSet LossAcceptance::select_writable(const ServerSet& servers,
 }
 
 proto::AcceptLossReply LossAcceptance::preview_loss() const {
+  // Every status plans these partitions again, on the leader's thread.
+  constexpr int kMaxPreviewedPartitionCount = 16'384;
   proto::AcceptLossReply reply;
   if (!state_.is_enabled(Feature::kFinalLossAcceptance) || tracker_.count_starting_servers() > 0 ||
       is_salvaging()) {
     return reply;
   }
-  const auto retaining_servers = list_retaining_servers(state_);
-  absl::btree_map<PartitionId, SalvagePlan> plans;
   for (PartitionId id = 0; id < state_.get_map().rows.size(); ++id) {
     if (has_lost_majority(id)) {
       reply.add_partition_ids(id);
-      plans[id] = plan_salvage(state_, tracker_, id, retaining_servers[id]);
     }
+    if (reply.partition_ids_size() > kMaxPreviewedPartitionCount) {
+      return {};
+    }
+  }
+  const auto retaining_servers = list_retaining_servers(state_);
+  absl::btree_map<PartitionId, SalvagePlan> plans;
+  for (const PartitionId id : reply.partition_ids()) {
+    plans[id] = plan_salvage(state_, tracker_, id, retaining_servers[id]);
   }
   describe_plans(plans, reply);
   return reply;

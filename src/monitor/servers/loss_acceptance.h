@@ -23,7 +23,7 @@ class LossAcceptance {
   Result<proto::AcceptLossReply> accept_loss(ChangeDraft& draft, std::uint64_t outage_token,
                                              const proto::AcceptLossRequest& request);
   /// Returns the partitions, their counts and the unreadable servers of a dry run for all
-  /// partitions. Is empty if the request could not be confirmed now, or a salvage runs.
+  /// partitions. Is empty for very many, if the request cannot be confirmed now, or in a salvage.
   [[nodiscard]] proto::AcceptLossReply preview_loss() const;
 
   /// Ends the running step if all of its servers have carried it out. No row serves again unless
