@@ -1,22 +1,22 @@
 #!/usr/bin/env bash
-# Builds the programs of the previous release from the git history, unless they exist, and prints
-# their directory. KOBALT_PREVIOUS_BIN_DIRECTORY names programs to use instead.
+# Builds the programs of an earlier release from the git history, unless they exist, and prints
+# their directory.
+#
+# Usage: scripts/build_previous_release.sh [0.2.0 | 0.3.0]
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-# Release 0.2.0.
-readonly COMMIT=43019dac50a4df83c3d62bd6cf30dc6862445a15
+declare -rA RELEASE_COMMITS=(
+  [0.2.0]=43019dac50a4df83c3d62bd6cf30dc6862445a15
+  [0.3.0]=88a500fc2ea72dc61da8e1434f4f6348d4c8e6ac
+)
+readonly RELEASE=${1:-0.2.0}
+readonly COMMIT=${RELEASE_COMMITS[$RELEASE]:?the releases are ${!RELEASE_COMMITS[*]}}
 readonly DIRECTORY=$PWD/build/previous-release/$COMMIT
-
-if [[ -n ${KOBALT_PREVIOUS_BIN_DIRECTORY:-} ]]; then
-  echo "$KOBALT_PREVIOUS_BIN_DIRECTORY"
-  exit
-fi
 
 build_programs() {
   if ! git cat-file -e "$COMMIT^{commit}"; then
-    echo "error: the git history lacks commit $COMMIT; run 'git fetch --unshallow'," \
-      "or set KOBALT_PREVIOUS_BIN_DIRECTORY to the programs of release 0.2.0"
+    echo "error: the git history lacks commit $COMMIT of release $RELEASE; run 'git fetch --unshallow'"
     return 1
   fi
   git archive --prefix=source/ "$COMMIT" | tar --extract --directory "$DIRECTORY"

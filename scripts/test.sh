@@ -9,7 +9,8 @@ fetch_guest_kernel
 install_minio
 scripts/fetch_cinder.sh
 build_preset release
-scripts/build_previous_release.sh
+scripts/build_previous_release.sh 0.2.0
+scripts/build_previous_release.sh 0.3.0
 ctest --test-dir build/release --output-on-failure --parallel "$(get_job_count)"
 run_cluster_tests release tests -m exclusive --numprocesses 0
 # Without sanitizers the tests mostly wait, so each gets two cores.

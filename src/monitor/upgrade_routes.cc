@@ -28,8 +28,10 @@ proto::UpgradeStatus build_upgrade_status(Leader& leader, ClusterVersion caller_
   if (caller_version == kCurrentVersion) {
     return leader.get_releases().build_status();
   }
+  const ClusterVersion version = std::min(leader.get_state().get_version(), caller_version);
   proto::UpgradeStatus status;
-  status.set_is_finalized(leader.get_state().get_version() >= caller_version);
+  status.set_cluster_version(encode_version(version));
+  status.set_is_finalized(version == caller_version);
   return status;
 }
 

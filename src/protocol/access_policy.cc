@@ -214,9 +214,12 @@ struct MethodRange {
   MethodId last_id;
 };
 
-constexpr std::initializer_list<MethodRange> kMethodsOfPreviousRelease{
+constexpr std::initializer_list<MethodRange> kMethodsOfVersion2{
     {1, 4},     {10, 16},   {20, 22},   {30, 40},   {45, 45},   {50, 52},   {55, 56},   {72, 73},
     {100, 105}, {110, 136}, {140, 148}, {152, 153}, {159, 166}, {170, 187}, {190, 191}, {193, 202}};
+constexpr std::initializer_list<MethodRange> kMethodsOfVersion3{
+    {1, 4},   {10, 16}, {20, 22},   {30, 40},   {45, 45},   {50, 52},   {55, 56},
+    {65, 66}, {72, 73}, {100, 105}, {110, 166}, {168, 191}, {193, 202}, {236, 236}};
 
 }  // namespace
 
@@ -239,10 +242,14 @@ bool is_reserved_for_monitors(MethodId method_id) {
 }
 
 ClusterVersion get_required_version(MethodId method_id) {
-  const bool is_previous = std::ranges::any_of(kMethodsOfPreviousRelease, [&](MethodRange range) {
+  const auto contains_method = [&](MethodRange range) {
     return range.first_id <= method_id && method_id <= range.last_id;
-  });
-  return is_previous ? kMinPeerVersion : kCurrentVersion;
+  };
+  if (std::ranges::any_of(kMethodsOfVersion2, contains_method)) {
+    return ClusterVersion::kVersion2;
+  }
+  return std::ranges::any_of(kMethodsOfVersion3, contains_method) ? ClusterVersion::kVersion3
+                                                                  : kCurrentVersion;
 }
 
 PeerRole get_serving_role(MethodId method_id) {

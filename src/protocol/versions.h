@@ -17,9 +17,11 @@ enum class ClusterVersion : std::uint8_t {
   kVersion2 = 2,
   /// Release 0.3.0.
   kVersion3 = 3,
+  /// Release 0.3.1.
+  kVersion4 = 4,
 };
 
-inline constexpr ClusterVersion kCurrentVersion = ClusterVersion::kVersion3;
+inline constexpr ClusterVersion kCurrentVersion = ClusterVersion::kVersion4;
 /// Running programs of a lower version are refused. What they have stored stays readable.
 inline constexpr ClusterVersion kMinPeerVersion = ClusterVersion::kVersion2;
 

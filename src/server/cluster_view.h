@@ -49,6 +49,13 @@ class ClusterView {
     call_at_version(get_required_version(feature), std::move(task));
   }
   void call_at_version(ClusterVersion version, Task task);
+  /// Runs `task` for each version above kMinPeerVersion that the cluster has reached or reaches.
+  template <typename VersionTask>
+  void call_at_each_upgrade(const VersionTask& task) {
+    for (const ClusterVersion version : {ClusterVersion::kVersion3, ClusterVersion::kVersion4}) {
+      call_at_version(version, [copy = task, version]() mutable { copy(version); });
+    }
+  }
   /// A cluster's version never decreases, so a lower one has no effect.
   void learn_version(proto::ClusterVersion version);
   [[nodiscard]] bool is_finalized() const { return version_ >= kMinPeerVersion; }

@@ -57,8 +57,8 @@ ReplicaHost::ReplicaHost(const Environment& environment, const RegisteredIncarna
   rpc_server_.register_method(kEchoServer, [](const proto::Echo& echo, Responder responder) {
     responder.send_reply(echo);
   });
-  context_.view.call_at_version(
-      kCurrentVersion, lifetime_.guard([this] { rpc_server_.refuse_outdated_monitors(); }));
+  context_.view.call_at_each_upgrade(lifetime_.guard(
+      [this](ClusterVersion version) { rpc_server_.refuse_outdated_monitors(version); }));
   context_.view.call_when_enabled(Feature::kStoredRows, lifetime_.guard([this] { follow_map(); }));
   context_.view.set_observer(
       {[this] { handle_new_epoch(); },

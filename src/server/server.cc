@@ -39,7 +39,8 @@ Server::Server(const RpcContext& context, ServerOptions options)
                      }
                    }),
       exit_timer_(context.loop) {
-  view_.call_at_version(kCurrentVersion, [this] { monitors_.ignore_outdated_monitors(); });
+  view_.call_at_each_upgrade(
+      [this](ClusterVersion version) { monitors_.ignore_outdated_monitors(version); });
 }
 
 void Server::start_server(Callback<void> exit_callback) {

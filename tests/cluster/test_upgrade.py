@@ -270,7 +270,7 @@ def test_outdated_processes_that_return_after_finalization_are_refused(
     cluster.stop_processes("monitor-1")
     with subprocess.Popen([previous, *start, "monitor-1"]) as starter:
         wait_until(
-            lambda: "etcd holds schema_version=3" in read_log(cluster, "monitor-1"),
+            lambda: "etcd holds schema_version=4" in read_log(cluster, "monitor-1"),
             "the outdated monitor refuses the schema",
         )
         starter.kill()

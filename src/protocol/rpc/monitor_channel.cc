@@ -98,8 +98,7 @@ void MonitorChannel::send_attempt(CallId call_id) {
 void MonitorChannel::handle_attempt(CallId call_id, std::size_t monitor_index,
                                     Result<Message> reply) {
   const RpcChannel& channel = *channels_[monitor_index];
-  if (ignores_outdated_monitors_ &&
-      channel.get_peer_version().value_or(context_.version) < context_.version) {
+  if (channel.get_peer_version().value_or(min_version_) < min_version_) {
     reply =
         make_error(ErrorCode::kUnavailable, "{} runs the previous release", channel.get_address());
   }

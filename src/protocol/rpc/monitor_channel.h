@@ -56,8 +56,8 @@ class MonitorChannel {
   /// `known_sequence`, and whose error ends the call. It tells whether the caller still waits.
   void set_command_guard(CommandGuard guard) { command_guard_ = std::move(guard); }
 
-  /// From now on, a monitor of an earlier version counts as unavailable, whatever it replies.
-  void ignore_outdated_monitors() { ignores_outdated_monitors_ = true; }
+  /// From now on, a monitor below `min_version` counts as unavailable, whatever it replies.
+  void ignore_outdated_monitors(ClusterVersion min_version) { min_version_ = min_version; }
 
  private:
   using CallId = std::uint64_t;
@@ -101,7 +101,7 @@ class MonitorChannel {
   std::vector<std::size_t> active_indexes_;
   /// The presumed leader.
   std::size_t leader_index_ = 0;
-  bool ignores_outdated_monitors_ = false;
+  ClusterVersion min_version_ = ClusterVersion::kVersion1;
   CommandGuard command_guard_;
   std::map<CallId, Call> calls_;
   CallId last_call_id_ = 0;

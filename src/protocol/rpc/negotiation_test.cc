@@ -100,14 +100,14 @@ TEST_F(NegotiationTest, SkipsOutdatedFollowerAndReportsOutdatedLeader) {
 TEST_F(NegotiationTest, FinalizedServerIgnoresOutdatedMonitorInBothDirections) {
   MonitorChannel monitors(context, {"previous:1"});
   EXPECT_TRUE(call_and_wait(monitors, kEchoMethod));
-  monitors.ignore_outdated_monitors();
+  monitors.ignore_outdated_monitors(kCurrentVersion);
   EXPECT_EQ(get_error_code(call_and_wait(monitors, kEchoMethod)), ErrorCode::kUnavailable);
 
   serve_method(current, kActivateEpoch.id);
   context.version = kMinPeerVersion;
   RpcChannel channel(context, "current:1");
   EXPECT_TRUE(call_and_wait(channel, kActivateEpoch));
-  current.rpc.refuse_outdated_monitors();
+  current.rpc.refuse_outdated_monitors(kCurrentVersion);
   EXPECT_EQ(get_error_code(call_and_wait(channel, kActivateEpoch)), ErrorCode::kPermissionDenied);
   EXPECT_TRUE(call_and_wait(channel, kEchoMethod));
 }

@@ -91,8 +91,7 @@ Result<void> RpcServer::check_caller(MethodId method_id, const Caller& caller) c
   if (caller.version < kMinPeerVersion) {
     return check_peer_version(caller.version, "this program");
   }
-  if (refuses_outdated_monitors_ && caller.version < context_.version &&
-      is_reserved_for_monitors(method_id)) {
+  if (caller.version < min_monitor_version_ && is_reserved_for_monitors(method_id)) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the upgrade is finalized, and this monitor runs the previous release");
   }

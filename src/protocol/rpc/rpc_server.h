@@ -60,8 +60,8 @@ class RpcServer {
     });
   }
 
-  /// From now on, the requests of monitors of an earlier version fail with kPermissionDenied.
-  void refuse_outdated_monitors() { refuses_outdated_monitors_ = true; }
+  /// From now on, the requests of monitors below `min_version` fail with kPermissionDenied.
+  void refuse_outdated_monitors(ClusterVersion min_version) { min_monitor_version_ = min_version; }
 
   /// Covers the connections on the context's loop. See ConnectionSet.
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.get_count(); }
@@ -74,7 +74,7 @@ class RpcServer {
   [[nodiscard]] Result<void> check_caller(MethodId method_id, const Caller& caller) const;
 
   RpcContext context_;
-  bool refuses_outdated_monitors_ = false;
+  ClusterVersion min_monitor_version_ = kMinPeerVersion;
   /// Both are indexed by method id.
   std::vector<Handler> handlers_;
   std::vector<Validator> validators_;
