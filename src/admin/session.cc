@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/map_lookup.h"
 #include "base/units.h"
 #include "config/founding_permit.h"
 #include "deploy/etcd_token.h"
@@ -69,6 +70,14 @@ Session::Session(FrontEnd& front_end, ClusterConfig config, std::unique_ptr<Clus
       runtime_(std::move(runtime)),
       monitors_(get_rpc_context(), config_.monitor_addresses),
       user_name_(get_login_name() + "@" + get_host_name()) {}
+
+VolumeReference Session::resolve_pins(const std::string& name) const {
+  if (const VolumeReference* pin = find_value(pins_, name)) {
+    return *pin;
+  }
+  const VolumeReference* volume = find_value(pins_, name.substr(0, name.find('@')));
+  return {name, volume == nullptr ? 0 : volume->volume_id};
+}
 
 Result<void> Session::warn_after_commit(std::string_view subject,
                                         const Result<void>& later_steps) const {

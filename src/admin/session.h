@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -94,11 +95,19 @@ class Session {
   void set_known_sequence(std::optional<std::uint64_t> sequence) { known_sequence_ = sequence; }
   [[nodiscard]] std::optional<std::uint64_t> get_known_sequence() const { return known_sequence_; }
 
+  /// Until clear_pins(), requests about `reference.name` select the ids of `reference`, and those
+  /// about a snapshot of a pinned volume select that volume.
+  void pin_name(const VolumeReference& reference) { pins_[reference.name] = reference; }
+  void clear_pins() { pins_.clear(); }
+  /// The result has the id 0 for what is not pinned.
+  [[nodiscard]] VolumeReference resolve_pins(const std::string& name) const;
+
   /// Returns a request about `name`, with a new `request_token` if its type has that field.
   template <typename Request>
   [[nodiscard]] Request make_request(const std::string& name) const {
     Request request;
     request.set_name(name);
+    set_ids(request, resolve_pins(name));
     if constexpr (requires { request.request_token(); }) {
       request.set_request_token(take_request_token());
     }
@@ -113,9 +122,8 @@ class Session {
   template <typename Request>
   [[nodiscard]] Request make_request(const VolumeReference& reference) const {
     auto request = make_request<Request>(reference.name);
-    request.set_volume_id(reference.volume_id);
-    if constexpr (requires { request.snapshot_id(); }) {
-      request.set_snapshot_id(reference.snapshot_id);
+    if (reference.volume_id != 0) {
+      set_ids(request, reference);
     }
     return request;
   }
@@ -163,6 +171,16 @@ class Session {
  private:
   static constexpr Duration kNoticeDelay = std::chrono::seconds(2);
 
+  template <typename Request>
+  static void set_ids(Request& request, const VolumeReference& reference) {
+    if constexpr (requires { request.volume_id(); }) {
+      request.set_volume_id(reference.volume_id);
+    }
+    if constexpr (requires { request.snapshot_id(); }) {
+      request.set_snapshot_id(reference.snapshot_id);
+    }
+  }
+
   /// See config/founding_permit.h.
   Result<void> found_cluster_if_permitted(Duration timeout);
 
@@ -192,6 +210,7 @@ class Session {
   bool has_leader_replied_ = false;
   mutable std::uint64_t next_request_token_ = 0;
   std::optional<std::uint64_t> known_sequence_;
+  std::map<std::string, VolumeReference> pins_;
 };
 
 /// For Result::map: converts a successful reply to Result<void>.

@@ -9,8 +9,13 @@ namespace kobalt {
 
 /// Creates all of the snapshots, at one point in time, or none, and waits until they are ready.
 /// `names` is not empty, and each is VOLUME@SNAPSHOT. With `may_exist` it also succeeds if one
-/// command has created them all. `holder_name` is as for VolumeAccess.
+/// command has created them all.
 Result<void> create_snapshots(Session& session, const std::vector<std::string>& names,
-                              bool may_exist, const std::string& holder_name = "");
+                              bool may_exist);
+
+/// The same for two or more snapshots, whose volumes may be resolved already. `holder_name` is as
+/// for VolumeAccess.
+Result<void> create_grouped_snapshots(Session& session, std::vector<VolumeReference> snapshots,
+                                      bool may_exist, const std::string& holder_name);
 
 }  // namespace kobalt

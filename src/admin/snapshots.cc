@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "protocol/messages/import_methods.h"
+#include "protocol/messages/layer_codec.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -43,7 +44,9 @@ Result<void> check_origin(const proto::VolumeInfo& volume, const VolumeReference
                       "volume '{}' already exists, and is not a clone of {}", volume.name(),
                       snapshot.name);
   }
-  if (volume.origins(0).volume_id() != snapshot.volume_id) {
+  if (volume.origins(0).volume_id() != snapshot.volume_id ||
+      (is_snapshot_name(snapshot.name) &&
+       get_top_layer(volume.origins(0).layers()) + 1 != snapshot.snapshot_id)) {
     return make_error(ErrorCode::kAlreadyExists,
                       "volume '{}' already exists as a clone of an earlier {}, with volume_id={}",
                       volume.name(), snapshot.name, volume.origins(0).volume_id());
@@ -168,11 +171,15 @@ Result<void> ensure_clone(Session& session, const std::string& source_name,
       code != ErrorCode::kAlreadyExists && code != ErrorCode::kNotFound) {
     return created;
   }
+  const std::size_t separator = source_name.find('@');
   const Result<void> matched =
-      session.fetch_volume(source_name.substr(0, source_name.find('@')))
-          .and_then([&](const proto::VolumeInfo& parent) {
+      list_snapshots(session, {source_name.substr(0, separator)})
+          .and_then([&](const proto::SnapshotList& list) {
+            const proto::SnapshotInfo* source =
+                find_snapshot(list, source_name.substr(separator + 1));
             return session.fetch_volume(clone_name).and_then([&](const proto::VolumeInfo& clone) {
-              return check_origin(clone, {source_name, parent.volume_id()});
+              return check_origin(clone, {source_name, list.volume_id(),
+                                          source == nullptr ? 0 : source->snapshot_id()});
             });
           });
   return get_error_code(matched) == ErrorCode::kNotFound ? created : matched;

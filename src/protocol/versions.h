@@ -47,6 +47,7 @@ enum class Feature : std::uint8_t {
   kSites,
   kResumption,
   kDiskEncryption,
+  kResolvedOriginNames,
 };
 
 constexpr ClusterVersion get_required_version(Feature feature) {
@@ -67,6 +68,8 @@ constexpr ClusterVersion get_required_version(Feature feature) {
     case Feature::kResumption:
     case Feature::kDiskEncryption:
       return ClusterVersion::kVersion3;
+    case Feature::kResolvedOriginNames:
+      return ClusterVersion::kVersion4;
   }
   return kCurrentVersion;
 }

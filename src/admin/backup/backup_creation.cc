@@ -56,15 +56,18 @@ Result<void> take_snapshot(BackupAttempt& attempt) {
 }
 
 Result<void> take_snapshot_group(Session& session, const proto::BackupJob& job) {
-  std::vector<std::string> names;
+  std::vector<VolumeReference> snapshots;
   for (const proto::BackupJobVolume& member : job.volumes()) {
+    // A leader of release 0.3.0 selects the volumes by their present names.
     const Result<proto::VolumeInfo> volume = session.fetch_volume(get_reference(member));
     if (!volume) {
       return forward_error(volume);
     }
-    names.push_back(volume->name() + "@" + get_own_snapshot_name(job));
+    snapshots.push_back(
+        VolumeReference::from_volume(*volume).select_snapshot(get_own_snapshot_name(job)));
   }
-  return create_snapshots(session, names, /*may_exist=*/true, get_snapshot_holder(job));
+  return create_grouped_snapshots(session, std::move(snapshots), /*may_exist=*/true,
+                                  get_snapshot_holder(job));
 }
 
 Result<void> take_snapshots(BackupAttempt& attempt) {
@@ -118,7 +121,8 @@ Result<void> back_up_volume(BackupAttempt& attempt, VolumeAccess& access,
   const std::string snapshot_name =
       takes_snapshots(job) ? get_own_snapshot_name(job) : member.snapshot_name();
   SnapshotUploader uploader(attempt, access, repository);
-  const Result<StoredBackup> backup = uploader.store_backup(get_reference(member), snapshot_name);
+  const Result<StoredBackup> backup =
+      uploader.store_backup(get_reference(member), snapshot_name, member.snapshot_id());
   if (!backup) {
     return forward_error(backup);
   }

@@ -39,11 +39,18 @@ void warn_if_altered(Session& session, const StoredBackup& backup) {
 }
 
 Result<StoredBackup> SnapshotUploader::store_backup(const VolumeReference& volume,
-                                                    const std::string& snapshot_name) {
+                                                    const std::string& snapshot_name,
+                                                    std::uint32_t snapshot_id) {
   return retry_on_conflict([&] {
-    return plan_upload(volume, snapshot_name).and_then([&](UploadPlan plan) {
-      return execute_plan(std::move(plan));
-    });
+    return plan_upload(volume, snapshot_name)
+        .and_then([&](UploadPlan plan) -> Result<StoredBackup> {
+          if (snapshot_id != 0 && plan.snapshot.snapshot_id() != snapshot_id) {
+            return make_error(ErrorCode::kNotFound,
+                              "snapshot {}@{} was deleted, and a later one has its name",
+                              volume.name, snapshot_name);
+          }
+          return execute_plan(std::move(plan));
+        });
   });
 }
 

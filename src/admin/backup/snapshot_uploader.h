@@ -16,9 +16,10 @@ class SnapshotUploader {
   SnapshotUploader(BackupAttempt& attempt, VolumeAccess& access, const Repository& repository)
       : attempt_(attempt), access_(access), repository_(repository) {}
 
-  /// Returns the backup that an earlier attempt of the job has stored, if there is one.
-  Result<StoredBackup> store_backup(const VolumeReference& volume,
-                                    const std::string& snapshot_name);
+  /// Returns the backup that an earlier attempt of the job has stored, if there is one. Fails
+  /// with kNotFound if `snapshot_id` is neither 0 nor that of `snapshot_name`.
+  Result<StoredBackup> store_backup(const VolumeReference& volume, const std::string& snapshot_name,
+                                    std::uint32_t snapshot_id);
 
   /// The size of the templates that were stored so far.
   [[nodiscard]] std::uint64_t get_template_bytes() const { return template_bytes_; }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "monitor/catalog/catalog.h"
+#include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_deletion.h"
 
 namespace kobalt {
@@ -42,13 +43,16 @@ Result<void> resolve_volumes(ChangeDraft& draft, proto::BackupJob& job) {
       return make_error(ErrorCode::kInvalidArgument,
                         "name each volume once, and either all or none of them with a snapshot");
     }
-    if (!member.snapshot_name().empty() &&
-        std::ranges::none_of(volume->snapshots(), [&](const proto::SnapshotRecord& snapshot) {
-          return !snapshot.is_hidden() && snapshot.info().name() == member.snapshot_name();
-        })) {
+    const auto snapshot =
+        std::ranges::find_if(volume->snapshots(), [&](const proto::SnapshotRecord& record) {
+          return !record.is_hidden() && record.info().name() == member.snapshot_name();
+        });
+    const bool has_snapshot = snapshot != volume->snapshots().end();
+    if (!member.snapshot_name().empty() && !has_snapshot) {
       return make_error(ErrorCode::kNotFound, "volume '{}' has no snapshot {}", volume->name(),
                         quote_text(member.snapshot_name()));
     }
+    member.set_snapshot_id(has_snapshot ? get_snapshot_id(snapshot->layers()) : 0);
     member.set_volume_id(volume->volume_id());
   }
   return {};
@@ -99,6 +103,8 @@ void finish_restore(ChangeDraft& draft, LeaseTable& volume_leases, proto::Backup
       set_job_error(job, validity.error());
     }
   } else if (job.outcome().error_code() == 0) {
+    // The volume may have been renamed since the submission.
+    job.mutable_volumes(0)->set_name(volume->name());
     volume->clear_importer();
     record_command(draft, *volume, 0);
     draft.put_volume(std::move(*volume));
@@ -126,14 +132,16 @@ Result<proto::BackupJob> queue_backup_job(ChangeDraft& draft, const proto::Backu
     return forward_error(validity);
   }
   const bool is_restore = request.kind() == proto::BACKUP_JOB_RESTORE;
+  const proto::VolumeRecord* destination =
+      is_restore ? draft.find_volume(request.volumes(0).name()) : nullptr;
   std::size_t unfinished_count = 0;
   for (const proto::BackupJob* job : read_backup_catalog(draft).jobs) {
     if (is_finished(*job)) {
       continue;
     }
-    if (is_restore && job->kind() == request.kind() && job->backup_id() == request.backup_id() &&
-        job->volumes(0).name() == request.volumes(0).name() &&
-        draft.find_volume(job->volumes(0).volume_id()) != nullptr) {
+    if (destination != nullptr && job->kind() == request.kind() &&
+        job->target_name() == request.target_name() && job->backup_id() == request.backup_id() &&
+        job->volumes(0).volume_id() == destination->volume_id()) {
       return *job;
     }
     ++unfinished_count;

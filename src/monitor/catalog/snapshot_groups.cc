@@ -6,6 +6,7 @@
 #include "base/mutation.h"
 #include "monitor/catalog/snapshots.h"
 #include "protocol/messages/layer_codec.h"
+#include "protocol/messages/snapshot_group_methods.h"
 
 namespace kobalt {
 namespace {
@@ -86,8 +87,10 @@ Result<proto::CreateSnapshotGroupReply> create_snapshot_group(
   Members members;
   for (const std::string& full_name : request.names()) {
     const Result<SnapshotName> name = parse_snapshot_name(full_name);
-    Result<proto::VolumeRecord> volume =
-        name.and_then([&](const auto& parsed) { return load_volume(draft, parsed.volume); });
+    const int index = static_cast<int>(members.size());
+    const VolumeId volume_id = index < request.volume_ids_size() ? request.volume_ids(index) : 0;
+    Result<proto::VolumeRecord> volume = name.and_then(
+        [&](const auto& parsed) { return load_volume(draft, parsed.volume, volume_id); });
     const Result<void> added = volume.and_then([&](proto::VolumeRecord& loaded) {
       return is_repeated
                  ? Result<void>()
@@ -107,7 +110,7 @@ Result<proto::CreateSnapshotGroupReply> create_snapshot_group(
       snapshot.set_is_ready(false);
       record_command(draft, volume, request.request_token());
       draft.log_action({"snapshot.create", volume.name() + "@" + snapshot.name(),
-                        fmt::format("in group {:016x}", snapshot.group_id()), volume.volume_id()});
+                        format_group_detail(snapshot.group_id()), volume.volume_id()});
     }
     begin_attempt(draft, members);
   }
