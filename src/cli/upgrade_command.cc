@@ -22,7 +22,7 @@ void add_upgrade_command(const CommandGroup& cluster_group) {
                     "kobalt cluster finalize-upgrade"},
                    make_session_action(run_finalize_upgrade, is_forced))
       .add_flag("--force", *is_forced,
-                "Finalize although processes are down, or gateways run the previous release");
+                "Finalize although processes are down, or gateways run release 0.3.0");
 }
 
 }  // namespace kobalt

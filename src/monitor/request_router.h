@@ -6,6 +6,7 @@
 #include "monitor/leader.h"
 #include "monitor/log/election.h"
 #include "monitor/space/usage_replies.h"
+#include "monitor/upgrade/finalization.h"
 #include "protocol/rpc/rpc_server.h"
 
 namespace kobalt {
@@ -34,6 +35,14 @@ class RequestRouter {
   template <typename Request, typename Reply, typename Handler>
   void route_request(Method<Request, Reply> method, Handler handler) {
     server_.register_method(method, [this, handler](Request&& request, Responder responder) {
+      if (leader_ != nullptr) {
+        if (const Result<void> supported = check_client_version(leader_->get_state().get_version(),
+                                                                responder.get_caller().version);
+            !supported) {
+          responder.send_error(supported.error());
+          return;
+        }
+      }
       pass_to_leader(handler, std::move(request), std::move(responder));
     });
   }

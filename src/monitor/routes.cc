@@ -234,6 +234,7 @@ Result<proto::RenewLeasesReply> renew_while_stalled(Leader& leader, ChangeDraft&
 void handle_renewal(Leader& leader, proto::RenewLeasesRequest request, Responder responder) {
   leader.get_activity().record_renewal(request, leader.get_time());
   leader.get_status_service().get_holders().record_renewal(request);
+  leader.get_releases().record_holder(request, responder.get_caller().version);
   const auto renew = [](Leader& self, ChangeDraft& draft, const auto& queued) {
     auto reply = self.get_pipeline().is_stalled()
                      ? renew_while_stalled(self, draft, queued)
@@ -267,6 +268,12 @@ Result<void> check_server_contact(Leader& leader) {
 void handle_loss(Leader& leader, proto::AcceptLossRequest request, Responder responder) {
   if (const Result<void> contacted = check_server_contact(leader); !contacted) {
     responder.send_error(contacted.error());
+    return;
+  }
+  if (const Result<void> supported =
+          leader.get_releases().check_holders_supported("accepting a loss");
+      !supported && leader.get_state().is_enabled(Feature::kFinalLossAcceptance)) {
+    responder.send_error(supported.error());
     return;
   }
   const Scope scope = request.is_dry_run() ? Scope::kQuery : Scope::kMap;

@@ -24,6 +24,9 @@ enum class ClusterVersion : std::uint8_t {
 inline constexpr ClusterVersion kCurrentVersion = ClusterVersion::kVersion4;
 /// Running programs of a lower version are refused. What they have stored stays readable.
 inline constexpr ClusterVersion kMinPeerVersion = ClusterVersion::kVersion2;
+/// Once the upgrade is finalized, the monitors refuse gateways, `libkobalt` and command lines of a
+/// lower version. Those cannot decode every map.
+inline constexpr ClusterVersion kMinFinalizedClientVersion = ClusterVersion::kVersion3;
 
 /// The error message for a cluster whose version is below kMinPeerVersion.
 inline constexpr std::string_view kMigrationAdvice =

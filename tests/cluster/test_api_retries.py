@@ -13,7 +13,7 @@ import nbd
 import pytest
 from api_client import SEQUENCE_HEADER, ApiClient
 from dev_cluster import MIB, wait_until
-from test_upgrade import attach_to_previous_gateway, previous  # noqa: F401
+from test_upgrade import attach_to_previous_gateway, previous, select_releases  # noqa: F401
 from verified_load import NEW_BLOCK, connect_nbd, read_range, wait_for_export, write_range
 
 WORKER_COUNT = 64
@@ -522,6 +522,7 @@ def test_repeated_flatten_spares_a_later_clone(start_cluster, tmp_path, has_succ
     assert cluster.query_json("snapshot", "list", "origin")[0]["clone_count"] == 1
 
 
+@select_releases("0.3.0")
 def test_repeated_detach_outlasts_an_upgrade_of_the_gateway(cluster, api, previous):  # noqa: F811
     def send_detach():
         return send_with_key(api, "POST /v1/volumes/disk/detach", gateway="gateway-1")

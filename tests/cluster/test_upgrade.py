@@ -31,11 +31,21 @@ VOLUME_BYTES = 16 * MIB
 CURRENT = BIN_DIRECTORY / "kobalt"
 
 
-@pytest.fixture(scope="session")
-def previous():
-    """Returns the previous release's `kobalt`, whose `dev start` runs the programs beside it."""
+def select_releases(*releases):
+    """Returns a mark that runs a test with each of `releases` as `previous`."""
+    return pytest.mark.parametrize("previous", releases, indirect=True)
+
+
+@functools.cache
+def build_release(release):
+    """Returns the `kobalt` of `release`, whose `dev start` runs the programs beside it."""
     script = REPOSITORY_DIRECTORY / "scripts/build_previous_release.sh"
-    return Path(subprocess.check_output([script], text=True).strip()) / "kobalt"
+    return Path(subprocess.check_output([script, release], text=True).strip()) / "kobalt"
+
+
+@pytest.fixture
+def previous(request):
+    return build_release(getattr(request, "param", "0.2.0"))
 
 
 @pytest.fixture
@@ -164,7 +174,8 @@ def fleet(start_previous_cluster, start_load):
     fleet.loads["gateway-2"].request_stop()
 
 
-def test_upgrade_under_load_keeps_data_uris_and_outdated_gateway(fleet, previous):
+@select_releases("0.2.0", "0.3.0")
+def test_upgrade_under_load_keeps_data_uris_and_outdated_gateway(fleet):
     cluster = fleet.cluster
     cluster.program = [CURRENT]
     assert "runs the previous release" in cluster.run_refused("cluster", "finalize-upgrade")
@@ -187,7 +198,8 @@ def test_upgrade_under_load_keeps_data_uris_and_outdated_gateway(fleet, previous
     wait_until_finalizable(cluster)
     assert 23 * 3600 < get_upgrade_status(cluster)["remaining_seconds"] <= 24 * 3600
 
-    # A gateway of the previous release serves its load across the finalization.
+    # A gateway of release 0.3.0 serves its load across the finalization.
+    previous = build_release("0.3.0")
     fleet.switch_gateway(previous, "gateway-2")
     cluster.run_kobalt("cluster", "finalize-upgrade", "--force")
     assert get_upgrade_status(cluster)["is_finalized"]
@@ -210,6 +222,7 @@ def test_upgrade_under_load_keeps_data_uris_and_outdated_gateway(fleet, previous
     fleet.finish_and_verify()
 
 
+@select_releases("0.2.0", "0.3.0")
 def test_every_process_returns_to_previous_release_before_finalization(fleet, previous):
     cluster = fleet.cluster
     cluster.program = [CURRENT]
@@ -238,6 +251,7 @@ def read_log(cluster, name):
     return Path(cluster.list_processes()[name]["log"]).read_text()
 
 
+@select_releases("0.2.0", "0.3.0")
 def test_outdated_processes_that_return_after_finalization_are_refused(
     start_previous_cluster, previous
 ):
@@ -278,6 +292,7 @@ def test_outdated_processes_that_return_after_finalization_are_refused(
     cluster.wait_until_healthy()
 
 
+@select_releases("0.2.0", "0.3.0")
 def test_chain_of_delta_files_spans_the_upgrade(start_previous_cluster, tmp_path):
     cluster = start_previous_cluster(servers=3)
     contents = bytearray(MIB)
@@ -321,8 +336,19 @@ def test_absent_disk_of_a_replaced_server_prevents_no_stop(start_previous_cluste
     cluster.run_kobalt("server", "ok-to-stop", 1)
 
 
-def test_previous_gateway_is_not_asked_for_a_device(start_cluster, previous):
-    cluster = start_cluster(servers=3, disks=1, monitors=1, partitions=256)
+@pytest.fixture
+def upgraded_cluster(unstarted_cluster, start_cluster):
+    """A cluster of release 0.3.0 whose processes are upgraded, and which is not finalized."""
+    unstarted_cluster.program = [build_release("0.3.0")]
+    cluster = start_cluster(servers=4, racks=4, disks=1, monitors=1, partitions=64)
+    cluster.program = [CURRENT]
+    restart_as(CURRENT, cluster, *cluster.get_names("monitor", "server", "gateway"))
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def test_previous_gateway_is_not_asked_for_a_device(upgraded_cluster, previous):
+    cluster = upgraded_cluster
     cluster.create_volume("data", MIB)
     with attach_to_previous_gateway(cluster, previous):
         message = cluster.run_refused("volume", "attach", "data", "--protocol", "device")
@@ -333,6 +359,7 @@ def test_previous_gateway_is_not_asked_for_a_device(start_cluster, previous):
         assert not cluster.query_json("volume", "info", "data")["holder"]
 
 
+@select_releases("0.3.0")
 def test_gateway_that_returned_to_the_previous_release_is_up(start_cluster, previous):
     def get_gateway_states():
         return [
@@ -342,10 +369,10 @@ def test_gateway_that_returned_to_the_previous_release_is_up(start_cluster, prev
     cluster = start_cluster(servers=3)
     wait_until(get_gateway_states, "the gateway has reported")
     with attach_to_previous_gateway(cluster, previous):
-        wait_until(lambda: get_gateway_states() == [("up", "0.2.0")], "it has reported")
+        wait_until(lambda: get_gateway_states() == [("up", "0.3.0")], "it has reported")
 
 
-def test_sites_wait_for_finalization_and_keep_previous_gateway(start_previous_cluster, previous):
+def test_sites_wait_for_finalization_and_keep_previous_gateway(start_previous_cluster):
     cluster = start_previous_cluster(servers=6, disks=1)
     cluster.program = [CURRENT]
     cluster.set_dev_setting("site_count", 3)
@@ -359,7 +386,7 @@ def test_sites_wait_for_finalization_and_keep_previous_gateway(start_previous_cl
         lambda: all(server["site"] for server in cluster.list_servers().values()),
         "the servers have their sites without another restart",
     )
-    with attach_to_previous_gateway(cluster, previous) as uri:
+    with attach_to_previous_gateway(cluster, build_release("0.3.0")) as uri:
         load = VerifiedLoad(uri)
         load.fill_volume()
         load.verify_volume()
@@ -401,7 +428,12 @@ def test_upgraded_cluster_is_encrypted_under_load_after_the_finalization(
     assert "finalize-upgrade" in cluster.run_refused("cluster", "encrypt")
     assert list_revealing_disks(cluster)
 
-    cluster.run_kobalt("cluster", "finalize-upgrade", "--force")
+    load.stop_workers()
+    restart_as(CURRENT, cluster, "gateway-1")
+    load.verify_volume()
+    load.start_workers()
+    wait_until_finalizable(cluster)
+    cluster.run_kobalt("cluster", "finalize-upgrade")
     cluster.run_kobalt("cluster", "encrypt", "--wait")
     load.finish_and_verify()
     assert list_revealing_disks(cluster) == []

@@ -18,7 +18,7 @@ Parameters enable_encryption(Parameters parameters) {
 Parameters choose_encryption(Random random, Parameters parameters) {
   constexpr double kProbability = 0.3;
   const bool is_encrypted = Random(~random.generate_uint64()).generate_bool(kProbability) &&
-                            parameters.initial_release == kCurrentVersion;
+                            is_enabled(parameters.initial_release, Feature::kDiskEncryption);
   return is_encrypted ? enable_encryption(std::move(parameters)) : parameters;
 }
 

@@ -10,10 +10,10 @@ namespace kobalt {
 /// Returns whether the head in etcd has a schema version that the previous release refuses.
 bool is_schema_raised(const SimulatedEtcd& etcd);
 
-/// Reports a violation if etcd has a key or a field that the previous release lacks.
-void require_previous_schema(const SimulatedEtcd& etcd);
+/// Reports a violation if etcd has a key or a field that `version` lacks.
+void require_previous_schema(ClusterVersion version, const SimulatedEtcd& etcd);
 
-/// Reports a violation if a disk of `server` holds something that the previous release lacks.
+/// Reports a violation if a disk of `server` holds something that the initial release lacks.
 void require_previous_disk_format(const Parameters& parameters, ServerNode& server);
 
 }  // namespace kobalt

@@ -154,7 +154,7 @@ void ServerNode::drop_volatile_caches() {
 }
 
 void ServerNode::handle_exit(const Result<void>& result) {
-  if (!result && get_release() == kMinPeerVersion &&
+  if (!result && get_release() < kCurrentVersion &&
       absl::StrContains(result.error().message, "install the current release")) {
     exit_event_id_ = get_environment().scheduler.schedule_event({}, [this] {
       crash_process();

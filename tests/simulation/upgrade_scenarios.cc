@@ -16,7 +16,7 @@ constexpr Duration kFinalizationDelay = 20s;
 
 Parameters generate_upgrade_parameters(Scheduler& scheduler) {
   Parameters parameters = generate_low_latency_parameters(scheduler, 4);
-  parameters.initial_release = kMinPeerVersion;
+  parameters.initial_release = choose_previous_release(scheduler.get_random());
   parameters.monitor_count = 2;
   parameters.monitor.rebuild_delay = 1h;
   parameters.monitor.finalization_delay = kFinalizationDelay;
@@ -25,10 +25,11 @@ Parameters generate_upgrade_parameters(Scheduler& scheduler) {
 
 /// Upgrades every monitor and server but `exception`, and waits until the leader has seen them.
 void upgrade_others(Simulation& simulation, const Node& exception) {
+  upgrade_unsupported_clients(simulation);
   simulation.workload.cover_volumes(OperationKind::kWrite);
   const auto upgrade_nodes = [&](auto& nodes) {
     for (Node& node : nodes) {
-      switch_release(node, &node == &exception ? kMinPeerVersion : kCurrentVersion);
+      switch_release(node, &node == &exception ? node.get_release() : kCurrentVersion);
     }
   };
   upgrade_nodes(simulation.cluster.get_monitors());
@@ -63,7 +64,7 @@ void run_automatic_finalization(Scheduler& scheduler) {
   // The leader's clock may be 10% fast.
   scheduler.run_for(kFinalizationDelay * 85 / 100);
   require_condition(!is_schema_raised(cluster.get_etcd()), "the delay starts at the last upgrade");
-  require_previous_schema(cluster.get_etcd());
+  require_previous_schema(simulation.environment.parameters.initial_release, cluster.get_etcd());
   for (ServerNode& server : cluster.get_servers()) {
     require_previous_disk_format(simulation.environment.parameters, server);
   }

@@ -5,6 +5,12 @@
 
 namespace kobalt {
 
+/// Takes a copy of `random`, so that the other draws do not depend on the choice.
+ClusterVersion choose_previous_release(Random random);
+
+/// Gives the oldest release that a finalized cluster serves to the clients that have an older one.
+void upgrade_unsupported_clients(Simulation& simulation);
+
 /// Returns `parameters`, in one case of five changed so that the cluster starts on the previous
 /// release.
 Parameters choose_initial_release(Random& random, Parameters parameters);

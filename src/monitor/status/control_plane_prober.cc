@@ -36,9 +36,11 @@ ControlPlaneProber::ControlPlaneProber(const RpcContext& context,
 void ControlPlaneProber::probe_monitors() {
   monitor_timer_.start(kProbeInterval, [this] { probe_monitors(); });
   std::list<RpcChannel>& channels = monitors_.get_channels();
-  absl::erase_if(monitor_failures_, [&](const auto& entry) {
-    return std::ranges::count(channels, entry.first, &RpcChannel::get_address) == 0;
-  });
+  const auto is_removed = [&](const std::string& address) {
+    return std::ranges::count(channels, address, &RpcChannel::get_address) == 0;
+  };
+  absl::erase_if(monitor_failures_, [&](const auto& entry) { return is_removed(entry.first); });
+  releases_.forget_monitors(is_removed);
   for (RpcChannel& channel : channels) {
     if (channel.get_address() == own_address_) {
       continue;

@@ -24,6 +24,15 @@ Result<void> check_server_version(ClusterVersion cluster_version, ClusterVersion
   return {};
 }
 
+Result<void> check_client_version(ClusterVersion cluster_version, ClusterVersion client_version) {
+  if (cluster_version == kCurrentVersion && client_version < kMinFinalizedClientVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the cluster's upgrade is finalized, and this program runs release 0.2.0; "
+                      "install the current release");
+  }
+  return {};
+}
+
 Result<void> check_registering_version(const ChangeDraft& draft) {
   return check_server_version(draft.get_version(), draft.get_caller().version,
                               ErrorCode::kFailedPrecondition);

@@ -17,4 +17,8 @@ Result<void> check_server_version(ClusterVersion cluster_version, ClusterVersion
 /// The same for the server whose registration edits `draft`.
 Result<void> check_registering_version(const ChangeDraft& draft);
 
+/// Fails with kFailedPrecondition and the upgrade step if a cluster of `cluster_version` no longer
+/// serves a program of `client_version`.
+Result<void> check_client_version(ClusterVersion cluster_version, ClusterVersion client_version);
+
 }  // namespace kobalt

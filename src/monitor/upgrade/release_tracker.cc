@@ -42,6 +42,50 @@ void ReleaseTracker::record_monitor(const std::string& address,
   monitor = {version ? version : monitor.version, version.has_value()};
 }
 
+void ReleaseTracker::record_holder(const proto::RenewLeasesRequest& request,
+                                   ClusterVersion version) {
+  for (const proto::Attachment& attachment : request.attachments()) {
+    const proto::VolumeRecord* volume = find_value(state_.get_volumes(), attachment.volume_id());
+    if (volume == nullptr || volume->generation() != attachment.generation()) {
+      continue;
+    }
+    if (version < kMinFinalizedClientVersion) {
+      unsupported_renewal_times_[attachment.volume_id()] = servers_.get_running_time();
+    } else {
+      unsupported_renewal_times_.erase(attachment.volume_id());
+    }
+  }
+}
+
+absl::btree_set<std::string> ReleaseTracker::list_unsupported_holders() const {
+  absl::btree_set<std::string> names;
+  const Duration min_time = servers_.get_running_time() - kGatewayTimeout;
+  for (const auto& [volume_id, renewal_time] : unsupported_renewal_times_) {
+    const proto::VolumeRecord* volume = find_value(state_.get_volumes(), volume_id);
+    if (renewal_time > min_time && volume != nullptr && !volume->holder().empty()) {
+      names.insert(volume->holder());
+    }
+  }
+  for (const auto& [name, poll] : gateways_) {
+    if (poll.version < kMinFinalizedClientVersion && poll.running_time > min_time &&
+        state_.get_catalog_totals().gateway_volume_counts.contains(name)) {
+      names.insert(name);
+    }
+  }
+  return names;
+}
+
+Result<void> ReleaseTracker::check_holders_supported(std::string_view operation) const {
+  const absl::btree_set<std::string> names = list_unsupported_holders();
+  if (names.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} would stop the volumes of holders that run release 0.2.0 ({}); upgrade "
+                    "them first",
+                    operation, format_processes({names.begin(), names.end()}));
+}
+
 template <typename Visitor>
 void ReleaseTracker::visit_processes(Visitor visit) const {
   for (const auto& [address, monitor] : monitors_) {
@@ -65,6 +109,11 @@ void ReleaseTracker::visit_processes(Visitor visit) const {
   for (const auto& [name, volume_count] : volume_counts) {
     if (!gateways_.contains(name)) {
       visit("gateway", name, Process());
+    }
+  }
+  for (const std::string& name : list_unsupported_holders()) {
+    if (!gateways_.contains(name)) {
+      visit("holder", name, Process{kMinPeerVersion, true});
     }
   }
 }
@@ -112,8 +161,13 @@ proto::UpgradeStatus ReleaseTracker::build_status() const {
 Result<void> ReleaseTracker::check_request(const proto::FinalizeUpgradeRequest& request) const {
   const proto::UpgradeStatus status = build_status();
   const bool has_only_outdated_gateways =
-      std::ranges::all_of(status.outdated_processes(),
-                          [](const std::string& name) { return name.starts_with("gateway "); });
+      std::ranges::all_of(status.outdated_processes(), [](const std::string& name) {
+        return name.starts_with("gateway ") || name.starts_with("holder ");
+      });
+  if (Result<void> supported = check_holders_supported("finalizing");
+      !supported && has_only_outdated_gateways) {
+    return supported;
+  }
   if (!status.outdated_processes().empty() &&
       !(has_only_outdated_gateways && request.ignores_down_processes()) &&
       !is_mutated("upgrade_finalize_mixed_cluster")) {

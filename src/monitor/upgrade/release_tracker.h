@@ -1,13 +1,16 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string>
 
 #include "monitor/servers/server_tracker.h"
 #include "protocol/messages/upgrade.pb.h"
+#include "protocol/messages/volume.pb.h"
 #include "protocol/versions.h"
 
 namespace kobalt {
@@ -27,6 +30,12 @@ class ReleaseTracker {
   void record_gateway(const std::string& name, ClusterVersion version) {
     gateways_[name] = {version, servers_.get_running_time()};
   }
+  /// Called for each renewal of a lease, which is the only sign of a `libkobalt` holder.
+  void record_holder(const proto::RenewLeasesRequest& request, ClusterVersion version);
+  /// Forgets the monitors for which `is_removed` returns true.
+  void forget_monitors(absl::FunctionRef<bool(const std::string&)> is_removed) {
+    absl::erase_if(monitors_, [&](const auto& entry) { return is_removed(entry.first); });
+  }
   /// `version` is empty if the monitor did not answer.
   void record_monitor(const std::string& address, std::optional<ClusterVersion> version);
 
@@ -38,6 +47,9 @@ class ReleaseTracker {
   [[nodiscard]] proto::UpgradeStatus build_status() const;
   /// Fails with kFailedPrecondition and the remedy if `request` must be refused.
   [[nodiscard]] Result<void> check_request(const proto::FinalizeUpgradeRequest& request) const;
+  /// Fails with kFailedPrecondition while a running client below kMinFinalizedClientVersion holds a
+  /// volume. `operation` begins the message.
+  [[nodiscard]] Result<void> check_holders_supported(std::string_view operation) const;
 
  private:
   struct Process {
@@ -52,10 +64,11 @@ class ReleaseTracker {
   };
 
   /// Calls `visit(role, id, process)` for each monitor, each server that is up or not replaced, and
-  /// each gateway that is up or holds a volume.
+  /// each gateway that is up or holds a volume, and each other holder of an unsupported release.
   template <typename Visitor>
   void visit_processes(Visitor visit) const;
   [[nodiscard]] bool is_every_process_upgraded() const;
+  [[nodiscard]] absl::btree_set<std::string> list_unsupported_holders() const;
 
   const ClusterState& state_;
   const ServerTracker& servers_;
@@ -63,6 +76,8 @@ class ReleaseTracker {
   absl::btree_map<std::string, Process> monitors_;
   absl::flat_hash_map<ServerId, ClusterVersion> server_versions_;
   absl::btree_map<std::string, GatewayPoll> gateways_;
+  /// When a client below kMinFinalizedClientVersion last renewed each volume's lease.
+  absl::flat_hash_map<VolumeId, Duration> unsupported_renewal_times_;
   /// A reading of the ServerTracker's running time.
   Duration finalization_time_;
 };

@@ -87,6 +87,12 @@ TEST_F(ReleaseTrackerTest, WaitsForOutdatedGatewayUnlessForced) {
   EXPECT_EQ(get_refusal(false), "");
 }
 
+TEST_F(ReleaseTrackerTest, ForgetsRemovedMonitor) {
+  releases.record_monitor("follower:1", kMinPeerVersion);
+  releases.forget_monitors([](const std::string& address) { return address == "follower:1"; });
+  EXPECT_EQ(get_refusal(false), "");
+}
+
 TEST_F(ReleaseTrackerTest, KeepsTheSchemaVersionInLogAndSnapshot) {
   EXPECT_EQ(state.build_snapshot().schema_version(), 2);
   EXPECT_FALSE(check_enabled(ChangeDraft(state), Feature::kStoredRows, "the operation"));
