@@ -2,6 +2,7 @@
 
 #include "monitor/attach_fence.h"
 #include "monitor/catalog/volume_record.h"
+#include "monitor/state/access_grants.h"
 #include "protocol/messages/access_methods.h"
 #include "protocol/messages/dashboard_methods.h"
 
@@ -101,11 +102,37 @@ void handle_fence_confirmation(Leader& leader, proto::GetVolumeRequest request,
       });
 }
 
+/// Returns whether the gateway attached its volumes with the role kGateway, which gives a grant, or
+/// nothing if it holds none.
+std::optional<bool> infer_restriction(const ClusterState& state, const std::string& gateway_name) {
+  std::optional<bool> is_restricted;
+  for (const auto& [volume_id, volume] : state.get_volumes()) {
+    if (volume.holder() == gateway_name || volume.standby() == gateway_name) {
+      is_restricted =
+          is_restricted.value_or(true) && has_grant(volume, compute_gateway_id(gateway_name), 0);
+    }
+  }
+  return is_restricted;
+}
+
 /// The credentials of the role kGateway are revoked even if that does not end the gateway's access.
 Result<proto::Empty> handle_revocation(Leader& leader, ChangeDraft& draft,
                                        const proto::GatewayRevocation& revocation) {
   return revoke_gateway(draft, revocation).and_then([&]() -> Result<proto::Empty> {
-    if (leader.get_gateways().is_unrestricted(revocation.gateway_name())) {
+    std::optional<bool> is_restricted =
+        leader.get_gateways().is_restricted(revocation.gateway_name());
+    if (!is_restricted) {
+      is_restricted = infer_restriction(draft.get_state(), revocation.gateway_name());
+    }
+    // A revocation with an exemption admits a gateway, which may not have started yet.
+    if (!is_restricted && revocation.exempt_credential_id() == 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} has no volume and has not reported, so its role is unknown. Its "
+                        "credentials of the role gateway are revoked. If it uses the role client, "
+                        "it keeps its access; only a key rotation ends that",
+                        revocation.gateway_name());
+    }
+    if (!is_restricted.value_or(true)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{} keeps its access, because it uses the role client; only a key rotation "
                         "ends that. Its credentials of the role gateway are revoked",

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,11 +28,12 @@ class GatewayTable {
 
   /// Notes the role of a gateway whose contact was just recorded.
   void record_role(const std::string& name, bool is_restricted) {
-    entries_.at(name).is_unrestricted = !is_restricted;
+    entries_.at(name).is_restricted = is_restricted;
   }
-  /// Returns whether the gateway last reported with another role than kGateway.
-  [[nodiscard]] bool is_unrestricted(const std::string& name) const {
-    return entries_.contains(name) && entries_.at(name).is_unrestricted;
+  /// Returns whether the gateway last reported with the role kGateway, or nothing if it has not
+  /// reported to this leader.
+  [[nodiscard]] std::optional<bool> is_restricted(const std::string& name) const {
+    return entries_.contains(name) ? entries_.at(name).is_restricted : std::nullopt;
   }
 
   /// Returns whether to log GatewayReport.crash_id of a gateway whose contact was just recorded. A
@@ -51,7 +53,7 @@ class GatewayTable {
  private:
   struct Entry {
     std::string version;
-    bool is_unrestricted = false;
+    std::optional<bool> is_restricted;
     std::uint64_t crash_id = 0;
     Duration next_crash_log_time{};
     /// By lock id.
