@@ -16,7 +16,7 @@ they must be erasable without the disk, and must never be the reason for a loss 
 | **Boot device, and sealed copies on peers' boot devices** | Yes | Yes | Yes, unless four are lost together | Yes |
 
 Only the last was built. Its weakness is the simultaneous loss of many boot devices, as in a mass reinstallation. That cannot be
-closed by the recovery key alone: if it sufficed to open a disk, no key could be destroyed.
+closed by the recovery key alone: if it sufficed to open a disk, no key could be destroyed. [Key slots](key-slots.md) later reversed that choice.
 
 The recovery key is asymmetric, so servers seal without holding a secret that opens other servers' keys. Sealed keys travel in
 heartbeats, which needed no new connection, and the leader keeps them only in memory.

@@ -18,6 +18,7 @@ struct EncryptOptions {
 
 /// Makes the cluster encrypt its disks. Returns the recovery key's path if it has used a file.
 Result<std::string> start_encryption(Session& session, const EncryptOptions& options);
+/// Also waits until no running server has a key that is sealed to an earlier recovery key.
 Result<void> wait_until_encrypted(Session& session, Duration timeout);
 
 struct RestoreKeyOptions {
@@ -25,6 +26,9 @@ struct RestoreKeyOptions {
   std::string recovery_key_path;
   /// Key directories of other servers, or copies of them. Without any, the monitors are asked.
   std::vector<std::string> source_directories;
+  /// Disks whose key slots are read, besides those at the paths that this machine or the monitors
+  /// have recorded for the server.
+  std::vector<std::string> disk_paths;
 };
 
 /// Writes the keys of the server's disks to its key directory on this machine, and returns their
@@ -34,6 +38,6 @@ Result<std::vector<std::uint64_t>> restore_disk_keys(FrontEnd& front_end,
                                                      const RestoreKeyOptions& options);
 
 /// Returns the disk ids whose keys the server has on this machine.
-std::vector<std::uint64_t> list_local_keys(const ClusterConfig& config, ServerId server_id);
+Result<std::vector<std::uint64_t>> list_local_keys(const ClusterConfig& config, ServerId server_id);
 
 }  // namespace kobalt

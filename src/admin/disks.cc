@@ -60,9 +60,13 @@ Result<proto::ListDisksReply> fetch_disks(Session& session, ServerId server_id) 
 
 Result<proto::ListedDisk> add_disk(Session& session, ServerId server_id, const std::string& path) {
   proto::ListedDisk added;
+  const TimePoint erasure_deadline = std::chrono::steady_clock::now() + kAddTimeout / 2;
   const auto find_disk = [&](const proto::ListDisksReply& reply) -> PendingWork {
     for (const proto::ListedDisk& disk : reply.disks()) {
-      if (disk.report().path() == path && disk.report().condition() == proto::DISK_UP) {
+      // The erasure of a used device may take hours.
+      if (disk.report().path() == path &&
+          (disk.report().condition() == proto::DISK_UP ||
+           (disk.report().is_erasing() && std::chrono::steady_clock::now() >= erasure_deadline))) {
         added = disk;
         return std::nullopt;
       }

@@ -213,28 +213,30 @@ class Joiner {
   /// Without their keys, the disks would be rebuilt as if they were dead.
   [[nodiscard]] Result<void> obtain_disk_keys(const ClusterConfig& config) const {
     const auto server_id = static_cast<ServerId>(options_.server_id);
-    const auto find_locked_path = [&] {
-      const std::vector<std::uint64_t> disk_ids = list_local_keys(config, server_id);
-      return std::ranges::find_if(options_.disk_paths, [&](const std::string& path) {
-        const DiskLabel label = read_disk_label(path);
-        return label.is_encrypted && std::ranges::count(disk_ids, label.disk_id) == 0;
-      });
-    };
-    if (!options_.recovery_key_path.empty() && find_locked_path() != options_.disk_paths.end()) {
-      if (const auto restored =
-              restore_disk_keys(front_end_, config_path_, {server_id, options_.recovery_key_path});
-          !restored) {
-        return forward_error(restored);
+    const auto check_keys = [&](const std::vector<std::uint64_t>& disk_ids) -> Result<void> {
+      for (const std::string& path : options_.disk_paths) {
+        if (const DiskLabel label = read_disk_label(path);
+            label.is_encrypted && std::ranges::count(disk_ids, label.disk_id) == 0) {
+          return make_error(ErrorCode::kFailedPrecondition,
+                            "disk {} is encrypted, and this machine lacks its key; {}", path,
+                            options_.recovery_key_path.empty()
+                                ? "add --recovery-key FILE"
+                                : "this recovery key opens no copy on the disk or on a running "
+                                  "server, so use an earlier one, or join without that disk");
+        }
       }
+      return {};
+    };
+    Result<void> checked = list_local_keys(config, server_id).and_then(check_keys);
+    if (checked || options_.recovery_key_path.empty()) {
+      return checked;
     }
-    if (const auto path = find_locked_path(); path != options_.disk_paths.end()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "disk {} is encrypted, and this machine lacks its key; {}", *path,
-                        options_.recovery_key_path.empty()
-                            ? "add --recovery-key FILE"
-                            : "no running server has a copy, so join without that disk");
-    }
-    return {};
+    return restore_disk_keys(front_end_, config_path_,
+                             {.server_id = server_id,
+                              .recovery_key_path = options_.recovery_key_path,
+                              .disk_paths = options_.disk_paths})
+        .and_then([&](const auto& /*restored_ids*/) { return list_local_keys(config, server_id); })
+        .and_then(check_keys);
   }
 
   [[nodiscard]] Result<std::uint32_t> obtain_server_id(const std::string& address,

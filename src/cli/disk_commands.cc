@@ -44,8 +44,12 @@ Result<void> run_add(Session& session, const GlobalOptions& global, const DiskOp
   return add_disk(session, options.server_id, options.path).map([&](const proto::ListedDisk& disk) {
     print_outcome(
         global.is_json, convert_to_json(disk),
-        fmt::format("Server {} uses disk {}. `kobalt wait --healthy` waits for the moves.",
-                    disk.server_id(), format_disk_id(disk.report().disk_id())));
+        disk.report().is_erasing()
+            ? fmt::format("Server {} erases the disk's earlier data, and then uses it. `kobalt "
+                          "disk list` shows its state.",
+                          disk.server_id())
+            : fmt::format("Server {} uses disk {}. `kobalt wait --healthy` waits for the moves.",
+                          disk.server_id(), format_disk_id(disk.report().disk_id())));
   });
 }
 

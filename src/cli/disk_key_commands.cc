@@ -159,6 +159,11 @@ void add_disk_key_commands(const CommandGroup& disk_group) {
                   "A copy of another server's key directory, if no monitor answers; repeatable")
       ->type_name("DIR")
       ->allow_extra_args(false);
+  restore
+      .add_option("--disk", arguments->restore.disk_paths,
+                  "A disk of the server whose path this machine has not recorded; repeatable")
+      ->type_name("PATH")
+      ->allow_extra_args(false);
 
   CLI::App& forget = group.add_command(
       {"forget", "Declare the keys on a server's dead or previous boot devices erased",

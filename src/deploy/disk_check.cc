@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <memory>
 #include <thread>
@@ -19,12 +20,15 @@
 #include "deploy/disk_serial.h"
 #include "io/file_block_device.h"
 #include "io/file_descriptor.h"
+#include "security/key_slot.h"
 #include "storage/format/superblock.h"
 
 namespace kobalt {
 namespace {
 
 using storage::Geometry;
+using ProbePointer =
+    std::unique_ptr<std::remove_pointer_t<blkid_probe>, decltype(&blkid_free_probe)>;
 
 constexpr std::uint64_t kHeaderBytes = Geometry::kHeaderBlocks * kBlockBytes;
 /// Format version 2 has no guest's block this close to either end, and version 1 to the start.
@@ -62,8 +66,7 @@ void add_signature(blkid_probe probe, DeviceSignatures& signatures) {
 }
 
 Result<DeviceSignatures> search_device(const std::string& path) {
-  const std::unique_ptr<std::remove_pointer_t<blkid_probe>, decltype(&blkid_free_probe)> probe(
-      blkid_new_probe_from_filename(path.c_str()), blkid_free_probe);
+  const ProbePointer probe(blkid_new_probe_from_filename(path.c_str()), blkid_free_probe);
   DeviceSignatures signatures;
   int status = -1;
   if (probe && blkid_probe_enable_partitions(probe.get(), 1) == 0 &&
@@ -115,6 +118,16 @@ class PartialCopy {
     return bytes;
   }
 
+  /// Returns the type of the data that starts at `offset_bytes`, or an empty string.
+  [[nodiscard]] std::string find_type_at(std::uint64_t offset_bytes) const {
+    const ProbePointer probe(blkid_new_probe(), blkid_free_probe);
+    const bool is_found = probe &&
+                          blkid_probe_set_device(probe.get(), copy_.get_number(),
+                                                 static_cast<blkid_loff_t>(offset_bytes), 0) == 0 &&
+                          blkid_do_probe(probe.get()) == 0;
+    return std::string(is_found ? find_probe_value(probe.get(), "TYPE").value_or("") : "");
+  }
+
   [[nodiscard]] Result<DeviceSignatures> search_copy() const {
     return is_valid_ ? search_device(fmt::format("/proc/self/fd/{}", copy_.get_number()))
                      : make_search_error();
@@ -133,7 +146,10 @@ class PartialCopy {
 bool is_kobalt_header(ByteSpan header) {
   DiskLabel label;
   std::ignore = storage::decode_superblock(header, UINT64_MAX, label);
-  const ByteSpan unused = header.first(kHeaderBytes - kBlockBytes).subspan(2 * kBlockBytes);
+  const ByteSpan unused =
+      label.is_encrypted
+          ? header.first(kKeySlotOffsetsBytes[1]).subspan(kKeySlotOffsetsBytes[0] + kBlockBytes)
+          : header.first(kHeaderBytes - kBlockBytes).subspan(2 * kBlockBytes);
   return label.cluster_id != 0 &&
          std::ranges::all_of(unused, [](std::byte value) { return value == std::byte{0}; });
 }
@@ -158,6 +174,44 @@ Result<DeviceSignatures> search_once(const std::string& path, int max_unreadable
     signatures.anywhere = is_partial ? "sectors that cannot be read" : signatures.anywhere;
     return signatures;
   });
+}
+
+/// Returns each MiB up to 64 MiB, and the powers of two from there on.
+std::vector<std::uint64_t> list_embedded_offsets(std::uint64_t size_bytes) {
+  std::vector<std::uint64_t> offsets_bytes;
+  for (std::uint64_t offset_bytes = kMiB; offset_bytes + kMiB <= size_bytes;
+       offset_bytes += offset_bytes < 64 * kMiB ? kMiB : offset_bytes) {
+    offsets_bytes.push_back(offset_bytes);
+  }
+  return offsets_bytes;
+}
+
+/// See DeviceSignatures::embedded. It reads only the blocks in which common programs have their
+/// signature: the first, and that of Btrfs.
+Result<std::vector<std::string>> search_embedded(const std::string& path) {
+  constexpr std::array<std::uint64_t, 2> kSignatureOffsetsBytes = {0, 64 * kKiB};
+  PartialCopy copy(path, 0);
+  const auto size_bytes = static_cast<std::uint64_t>(std::max<off_t>(copy.get_size_bytes(), 0));
+  std::vector<std::string> descriptions;
+  for (const std::uint64_t offset_bytes : list_embedded_offsets(size_bytes)) {
+    bool has_candidate = false;
+    for (const std::uint64_t block_offset_bytes : kSignatureOffsetsBytes) {
+      const std::vector<std::byte> block =
+          copy.copy_range(static_cast<off_t>(offset_bytes + block_offset_bytes), kBlockBytes);
+      // A short magic number occurs in ciphertext by chance, but a superblock has many zeros.
+      const auto zero_count = std::ranges::count(block, std::byte{0});
+      has_candidate |=
+          std::cmp_greater(zero_count, kBlockBytes / 8) && std::cmp_less(zero_count, kBlockBytes);
+    }
+    if (copy.has_unreadable_block()) {
+      return make_search_error();
+    }
+    if (const std::string type = has_candidate ? copy.find_type_at(offset_bytes) : "";
+        !type.empty()) {
+      descriptions.push_back(fmt::format("data of type {} at offset_bytes={}", type, offset_bytes));
+    }
+  }
+  return descriptions;
 }
 
 Result<void> refuse_signature(const std::string& signature) {
@@ -192,6 +246,9 @@ Result<DeviceSignatures> find_device_signatures(const std::string& path) {
   }
   if (signatures) {
     signatures->serial = read_disk_serial(path);
+    if (Result<std::vector<std::string>> embedded = search_embedded(path)) {
+      signatures->embedded = std::move(*embedded);
+    }
   }
   return signatures;
 }

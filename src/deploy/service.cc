@@ -1,5 +1,7 @@
 #include "deploy/service.h"
 
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <spawn.h>
 #include <sys/wait.h>
@@ -52,6 +54,14 @@ Result<void> ServiceDirectory::save_service(const Service& service) const {
     text += argument + " ";
   }
   return write_durable_file(path_ / service.unit_name, text + "\"\n");
+}
+
+Result<std::vector<std::string>> ServiceDirectory::load_arguments(
+    const std::string& unit_name) const {
+  return read_text_file(path_ / unit_name).map([](const std::string& text) {
+    return std::vector<std::string>(absl::StrSplit(absl::StripPrefix(text, "ARGUMENTS="),
+                                                   absl::ByAnyChar("\" \n"), absl::SkipEmpty()));
+  });
 }
 
 Result<void> ServiceDirectory::check_argument_unused(const std::string& argument,

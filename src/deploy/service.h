@@ -37,6 +37,9 @@ class ServiceDirectory {
   /// Fails if systemd would not pass an argument unchanged.
   [[nodiscard]] Result<void> save_service(const Service& service) const;
 
+  /// Fails with kNotFound if the service has not been set up.
+  [[nodiscard]] Result<std::vector<std::string>> load_arguments(const std::string& unit_name) const;
+
   /// Fails if a service other than `unit_name` has `argument`, even one that is stopped.
   [[nodiscard]] Result<void> check_argument_unused(const std::string& argument,
                                                    const std::string& unit_name) const;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <vector>
 
 namespace kobalt {
 
@@ -16,6 +18,9 @@ struct DeviceSignatures {
   std::uint64_t file_id = 0;
   /// See read_disk_serial.
   std::string serial;
+  /// At some offsets after the first MiB, where a file system without a partition table may start.
+  /// On an unencrypted disk they may be a guest's. Unset if an offset could not be read.
+  std::optional<std::vector<std::string>> embedded;
 };
 
 }  // namespace kobalt

@@ -136,7 +136,8 @@ inline constexpr auto kFindingKinds = [] {
       {"key_unprotected", kDegraded, kIsLogged,
        "Start a server on another host; without a recovery key, run `kobalt cluster encrypt`."},
       {"key_remains", kNotice, kIsLogged,
-       "Start the named servers, or erase their boot devices and run `kobalt disk key forget`."},
+       "Start the servers that are down. Only for a boot device that never returns, erase it and "
+       "run `kobalt disk key forget`."},
       {"key_store", kDegraded, kIsLogged,
        "Repair the file system or the permissions of the server's key directory."},
       // Backups

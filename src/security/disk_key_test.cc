@@ -79,16 +79,16 @@ class KeyDirectoryTest : public testing::Test {
 };
 
 TEST_F(KeyDirectoryTest, ErasureOverwritesTheFileAndItsTemporaryFiles) {
-  EXPECT_EQ(store->read_files(), KeyFiles());
+  EXPECT_EQ(store->read_files().value().files, KeyFiles());
   ASSERT_TRUE(store->write_file(0xab, "secret"));
   ASSERT_TRUE(store->write_file(0xcd, "other"));
   ASSERT_TRUE(write_private_file(directory / "00000000000000ab.Qx81zL", "secret"));
-  EXPECT_EQ(store->read_files(), KeyFiles({{0xab, "secret"}, {0xcd, "other"}}));
+  EXPECT_EQ(store->read_files().value().files, KeyFiles({{0xab, "secret"}, {0xcd, "other"}}));
   // The link shows what remains in the file's blocks.
   std::filesystem::create_hard_link(directory / "00000000000000ab", directory / "link");
 
   ASSERT_TRUE(store->write_file(0xab, std::string(kKeyTombstone)));
-  EXPECT_EQ(store->read_files(), KeyFiles({{0xab, "erased\n"}, {0xcd, "other"}}));
+  EXPECT_EQ(store->read_files().value().files, KeyFiles({{0xab, "erased\n"}, {0xcd, "other"}}));
   EXPECT_EQ(read_text_file(directory / "link"), std::string(6, '\0'));
   EXPECT_FALSE(std::filesystem::exists(directory / "00000000000000ab.Qx81zL"));
 }

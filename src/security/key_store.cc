@@ -39,9 +39,9 @@ class KeyDirectory final : public KeyStore {
  public:
   explicit KeyDirectory(fs::path directory) : directory_(std::move(directory)) {}
 
-  Result<KeyFiles> read_files() override {
+  Result<KeyListing> read_files() override {
     return list_file_names().map([this](const std::vector<std::string>& names) {
-      KeyFiles files;
+      KeyListing listing;
       for (const std::string& name : names) {
         std::uint64_t disk_id = 0;
         std::from_chars(name.data(), name.data() + name.size(), disk_id, 16);
@@ -49,10 +49,12 @@ class KeyDirectory final : public KeyStore {
           continue;
         }
         if (Result<std::string> content = read_text_file(directory_ / name)) {
-          files.emplace(disk_id, std::move(*content));
+          listing.files.emplace(disk_id, std::move(*content));
+        } else {
+          listing.read_errors.emplace(disk_id, content.error());
         }
       }
-      return files;
+      return listing;
     });
   }
 
@@ -110,6 +112,11 @@ class KeyDirectory final : public KeyStore {
 fs::path get_key_directory(const ClusterConfig& config, ServerId server_id) {
   return fs::path(config.credential_directory) /
          fmt::format("disk-keys-{:016x}-{}", config.cluster_id, server_id);
+}
+
+fs::path get_disk_path_file(const ClusterConfig& config, ServerId server_id) {
+  return fs::path(config.credential_directory) /
+         fmt::format("disk-paths-{:016x}-{}", config.cluster_id, server_id);
 }
 
 std::unique_ptr<KeyStore> open_key_directory(fs::path directory) {

@@ -21,18 +21,26 @@ inline constexpr std::string_view kKeyTombstone = "erased\n";
 /// Serialized proto::KeyFile messages, or tombstones, by disk id.
 using KeyFiles = std::map<std::uint64_t, std::string>;
 
+struct KeyListing {
+  KeyFiles files;
+  /// Of the files that exist and cannot be read, by disk id.
+  std::map<std::uint64_t, Error> read_errors;
+};
+
 /// Blocking access to the disk keys that one server holds outside its disks.
 class KeyStore {
  public:
   virtual ~KeyStore() = default;
 
-  /// Omits a file that cannot be read. A store that does not exist is empty.
-  virtual Result<KeyFiles> read_files() = 0;
+  /// A store that has not been created is empty.
+  virtual Result<KeyListing> read_files() = 0;
   /// Replaces the file atomically and durably, and overwrites its previous content.
   virtual Result<void> write_file(std::uint64_t disk_id, const std::string& content) = 0;
 };
 
 std::filesystem::path get_key_directory(const ClusterConfig& config, ServerId server_id);
+/// Returns the file with the server's added and removed disk paths, which is beside its keys.
+std::filesystem::path get_disk_path_file(const ClusterConfig& config, ServerId server_id);
 std::unique_ptr<KeyStore> open_key_directory(std::filesystem::path directory);
 
 /// Returns the disk's key if `content` is a key file that has it intact.

@@ -88,6 +88,9 @@ void DiskController::apply_directives(const proto::DiskOrders& orders) {
         std::ranges::find(orders.directives(), disk->get_disk_id(), &proto::DiskDirective::disk_id);
     const bool was_draining = disk->is_draining();
     disk->apply_directive(found == orders.directives().end() ? proto::DiskDirective() : *found);
+    if (found == orders.directives().end() || found->goal() != proto::DISK_GOAL_REMOVE) {
+      components_.disks.restore_path(*disk);
+    }
     if (disk->is_draining() != was_draining) {
       context_.partitions.invalidate_report();
     }

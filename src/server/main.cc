@@ -179,9 +179,7 @@ std::string read_machine_id() {
 
 /// The credential directory is the only one that the service may write.
 void configure_path_file(const ClusterConfig& config, ServerOptions& options) {
-  const std::filesystem::path path =
-      std::filesystem::path(config.credential_directory) /
-      fmt::format("disk-paths-{:016x}-{}", config.cluster_id, options.server_id);
+  const std::filesystem::path path = get_disk_path_file(config, options.server_id);
   options.saved_path_changes = read_text_file(path).value_or("");
   options.save_path_changes = [path](const std::string& encoded) {
     if (read_text_file(path).value_or("") == encoded) {

@@ -118,6 +118,10 @@ void Registrar::check_disks(proto::Registration registration) {
   view_.learn_version(registration.cluster_version());
   disks_.set_registration(std::move(registration));
   disks_.open_new_paths(lifetime_.guard([this] {
+    if (const auto valid = has_registered_ ? Result<void>() : disks_.validate_keys(); !valid) {
+      handler_(forward_error(valid));
+      return;
+    }
     if (const auto valid = validate_machine().and_then([&] { return validate_monitors(); });
         !valid) {
       handle_error(valid.error());
@@ -174,6 +178,13 @@ Result<void> Registrar::validate_monitors() const {
                         "etcd wiped or restored from a backup?",
                         disk->get_path(), registration.incarnation());
     }
+  }
+  if (const Disk* disk = disks_.find_forgotten_disk()) {
+    return make_error(ErrorCode::kConflict,
+                      "disk {} is damaged, and the monitors have no record of this server; was "
+                      "etcd wiped or restored from a backup? If no cluster needs the disk, run "
+                      "`kobalt disk erase --cluster-is-gone`",
+                      disk->get_path());
   }
   return {};
 }

@@ -46,12 +46,16 @@ def test_no_disk_or_etcd_shows_data_or_keys(start_cluster):
     stored = b"".join(path.read_bytes() for path in disks)
     stored += b"".join(path.read_bytes() for path in cluster.directory.glob("etcd-1/member/*/*"))
     assert call_etcd(cluster, "range", ALL_KEYS)["kvs"]
-    for disk in disks.values():
+    for disk_path, disk in disks.items():
         key_files = list_key_files(cluster, disk["id"])
         assert len(key_files) == 4
-        # A file ends with the key itself, or else with its sealed form.
-        for ending in {path.read_bytes()[-32:] for path in key_files}:
-            assert ending not in stored
+        # A file ends with the key itself, or else with its sealed form, which only the two key
+        # slots of the disk itself have.
+        own_file = get_key_directory(cluster, disk["server_id"]) / disk["id"]
+        for path in key_files:
+            ending = path.read_bytes()[-32:]
+            expected_count = 0 if path == own_file else 2
+            assert stored.count(ending) == disk_path.read_bytes().count(ending) == expected_count
 
 
 def test_cluster_recovers_from_lost_etcd_and_a_lost_boot_device(start_cluster, tmp_path):

@@ -289,6 +289,129 @@ void replace_holders_that_cannot_store_key(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// DATA-232: a holder is drained and switched off, and no rebuild replaces such a server.
+void switch_off_drained_key_holders(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_encrypted_parameters(scheduler, 5));
+  Cluster& cluster = simulation.cluster;
+  const std::uint64_t disk_id = fetch_disk(simulation, cluster.get_server(1), 0).report().disk_id();
+  simulation.require_convergence();
+  ServerNode& holder = *list_holders(simulation, disk_id).back();
+  cluster.request_membership(holder.get_server_id(), proto::MEMBERSHIP_DRAINING);
+  wait_until_replaced(simulation, holder);
+  simulation.require_convergence();
+  holder.lose_power();
+  cluster.wait_until("the remaining server has a copy",
+                     [&] { return list_holders(simulation, disk_id).size() == 5; });
+}
+
+/// DATA-232: servers 3 and 6, which form the third rack, return without keys after the copies have
+/// been made again.
+void add_key_copy_in_further_rack(Scheduler& scheduler) {
+  Parameters parameters = generate_encrypted_parameters(scheduler, 6);
+  parameters.rack_count = 3;
+  Simulation simulation(scheduler, parameters);
+  Cluster& cluster = simulation.cluster;
+  const std::uint64_t disk_id = fetch_disk(simulation, cluster.get_server(1), 0).report().disk_id();
+  for (const ServerId server_id : {3, 6}) {
+    cluster.get_server(server_id).lose_power();
+  }
+  cluster.wait_until("the other racks have four copies", [&] {
+    return std::ranges::count_if(list_holders(simulation, disk_id), [](const ServerNode* holder) {
+             return holder->get_server_id() % 3 != 0;
+           }) == 4;
+  });
+  for (const ServerId server_id : {3, 6}) {
+    ServerNode& server = cluster.get_server(server_id);
+    server.get_key_store() = std::make_shared<SimulatedKeyStore>();
+    restore_keys(simulation, server);
+    server.start_process();
+  }
+  cluster.wait_until("the third rack has a copy", [&] {
+    return has_copy(*cluster.get_server(3).get_key_store(), disk_id) ||
+           has_copy(*cluster.get_server(6).get_key_store(), disk_id);
+  });
+}
+
+bool has_finding(Simulation& simulation, std::string_view text) {
+  return simulation.cluster.list_problems().find(text) != std::string::npos;
+}
+
+/// DATA-233 and DATA-234: a server leaves while the partitions that it had lack a third copy.
+void remove_server_with_degraded_partitions(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_encrypted_parameters(scheduler, 5));
+  Cluster& cluster = simulation.cluster;
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& removed = cluster.get_server(5);
+  const std::uint64_t disk_id = fetch_disk(simulation, removed, 0).report().disk_id();
+  cluster.request_membership(removed.get_server_id(), proto::MEMBERSHIP_DRAINING);
+  wait_until_replaced(simulation, removed);
+  simulation.require_convergence();
+  removed.lose_power();
+  proto::SetMaintenanceRequest maintenance;
+  maintenance.add_server_ids(1);
+  maintenance.set_is_in_maintenance(true);
+  cluster.get_operator().execute_request(kSetMaintenance, maintenance);
+  cluster.get_server(1).lose_power();
+  scheduler.run_for(5s);
+  const std::size_t holder_count = list_holders(simulation, disk_id).size();
+  cluster.request_membership(removed.get_server_id(), proto::MEMBERSHIP_REMOVING);
+  cluster.wait_until("the disk has left", [&] { return has_finding(simulation, "has left"); });
+  scheduler.run_for(5s);
+  require_condition(list_holders(simulation, disk_id).size() >= holder_count, "the key is kept");
+  require_condition(!has_finding(simulation, "remains on"), "the status names no boot device");
+  cluster.get_server(1).start_process();
+  cluster.wait_until("the status names only the removed server", [&] {
+    return list_holders(simulation, disk_id).size() == 1 &&
+           has_finding(simulation, "remains on server 5 ");
+  });
+}
+
+/// SEC-38: after a recovery from an outdated archive, one server reports a recovery key of its own.
+void report_forged_recovery_key(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_encrypted_parameters(scheduler, 3));
+  Cluster& cluster = simulation.cluster;
+  scheduler.run_for(5s);
+  std::ranges::for_each(cluster.get_servers(), &Node::lose_power);
+  cluster.get_etcd().restore_entries({});
+  cluster.get_server(3).start_process();
+  require_condition(confirm_recovery(simulation, true).was_recovered(), "the archive is used");
+  for (auto& [disk_id, content] : cluster.get_server(1).get_key_store()->files) {
+    if (proto::KeyFile file; file.ParseFromString(content) && !file.disk_key().empty()) {
+      file.mutable_sealed()->set_recovery_public_key(derive_recovery_public_key({std::byte{7}}));
+      file.mutable_sealed()->set_key_sequence(1'000'000);
+      content = file.SerializeAsString();
+    }
+  }
+  simulation.remove_faults();
+  scheduler.run_for(15s);
+  require_condition(read_etcd_state(simulation).get_disk_encryption().recovery_public_key() ==
+                        derive_recovery_public_key(kSimulatedRecoveryKey),
+                    "the cluster keeps its recovery key");
+  require_condition(has_finding(simulation, "that the monitors do not know"),
+                    "the status names the server");
+}
+
+/// HANG-239: the server has deleted its only key, and not written the tombstone yet.
+void restart_server_without_tombstone(Scheduler& scheduler) {
+  Parameters parameters = generate_encrypted_parameters(scheduler, 4);
+  parameters.disk_count = 1;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& owner = simulation.cluster.get_server(1);
+  const std::uint64_t disk_id = fetch_disk(simulation, owner, 0).report().disk_id();
+  DiskConditions conditions = parameters.disk;
+  conditions.read_error_probability = conditions.write_error_probability = 1;
+  owner.set_disk_conditions(conditions);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  wait_for_destruction(simulation, disk_id);
+  owner.lose_power();
+  owner.get_key_store()->files.erase(disk_id);
+  owner.set_disk_conditions(parameters.disk);
+  owner.start_process();
+  wait_for_disk_state(simulation, owner, 0, proto::DISK_STATE_UP);
+  simulation.require_convergence();
+}
+
 void start_encryption(Simulation& simulation, bool is_paused = false) {
   proto::SetDiskEncryptionRequest request;
   request.mutable_encryption()->set_recovery_public_key(
@@ -468,6 +591,11 @@ std::vector<Scenario> list_encryption_scenarios() {
           {"restart_server_with_only_destroyed_keys", restart_server_with_only_destroyed_keys},
           {"start_server_with_unreadable_key_file", start_server_with_unreadable_key_file},
           {"replace_holders_that_cannot_store_key", replace_holders_that_cannot_store_key},
+          {"switch_off_drained_key_holders", switch_off_drained_key_holders},
+          {"add_key_copy_in_further_rack", add_key_copy_in_further_rack},
+          {"remove_server_with_degraded_partitions", remove_server_with_degraded_partitions},
+          {"report_forged_recovery_key", report_forged_recovery_key},
+          {"restart_server_without_tombstone", restart_server_without_tombstone},
           {"convert_disks_with_read_only_boot_device", convert_disks_with_read_only_boot_device},
           {"convert_disk_with_zeroed_header", convert_disk_with_zeroed_header},
           {"reinstall_server_with_blank_disks", reinstall_server_with_blank_disks},

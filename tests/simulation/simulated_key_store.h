@@ -6,12 +6,13 @@ namespace kobalt {
 
 /// A server's boot device. Each write is durable at once.
 struct SimulatedKeyStore final : KeyStore {
-  Result<KeyFiles> read_files() override {
-    KeyFiles readable_files = files;
-    if (unreadable_disk_id) {
-      readable_files.erase(*unreadable_disk_id);
+  Result<KeyListing> read_files() override {
+    KeyListing listing{files};
+    if (unreadable_disk_id && listing.files.erase(*unreadable_disk_id) > 0) {
+      listing.read_errors.emplace(*unreadable_disk_id,
+                                  Error{ErrorCode::kIoError, "the file cannot be read"});
     }
-    return readable_files;
+    return listing;
   }
   Result<void> write_file(std::uint64_t disk_id, const std::string& content) override {
     if (is_read_only) {

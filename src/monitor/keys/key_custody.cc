@@ -1,6 +1,7 @@
 #include "monitor/keys/key_custody.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
@@ -11,6 +12,7 @@
 #include "base/label.h"
 #include "base/map_lookup.h"
 #include "base/mutation.h"
+#include "monitor/servers/disk_listing.h"
 #include "monitor/servers/disk_records.h"
 #include "monitor/servers/registration.h"
 #include "security/disk_key.h"
@@ -37,6 +39,16 @@ bool has_lost_recovery_key(const proto::DiskEncryption& encryption,
   return encryption.may_be_outdated() && inventory.key_sequence() > encryption.key_sequence() &&
          seal_disk_key({}, inventory.recovery_public_key()) &&
          !is_mutated("keys_recovery_undoes_replacement");
+}
+
+/// Returns the number of different values of `label`, such as the rack.
+std::size_t count_labels(const std::vector<const ServerEntry*>& servers,
+                         std::string ServerEntry::* label) {
+  absl::flat_hash_set<std::string_view> values;
+  for (const ServerEntry* server : servers) {
+    values.insert(server->*label);
+  }
+  return values.size();
 }
 
 void log_encryption(ChangeDraft& draft, const proto::DiskEncryption& encryption,
@@ -138,6 +150,32 @@ const proto::SealedKey* KeyCustody::find_source(ServerId owner_id,
   return source;
 }
 
+bool KeyCustody::has_later_recovery_key(ServerId server_id) const {
+  const proto::KeyInventory* inventory = find_inventory(server_id);
+  return inventory != nullptr && has_lost_recovery_key(state_.get_disk_encryption(), *inventory);
+}
+
+bool KeyCustody::is_holder_lost(ServerId server_id) const {
+  return !tracker_.is_up(server_id) && tracker_.get_silence(server_id) >= options_.rebuild_delay &&
+         !state_.get_servers().at(server_id).is_in_maintenance();
+}
+
+bool KeyCustody::can_hold_keys(ServerId server_id, const Store& store) const {
+  return state_.get_map().servers.contains(server_id) && tracker_.is_up(server_id) &&
+         store.inventory.store_id() != 0 && store.inventory.error().empty();
+}
+
+void KeyCustody::count_failure_domains() {
+  std::vector<const ServerEntry*> servers;
+  for (const auto& [server_id, store] : stores_) {
+    if (can_hold_keys(server_id, store)) {
+      servers.push_back(&state_.get_map().servers.at(server_id));
+    }
+  }
+  site_count_ = count_labels(servers, &ServerEntry::site);
+  rack_count_ = count_labels(servers, &ServerEntry::rack);
+}
+
 std::optional<ServerId> KeyCustody::select_holder(ServerId owner_id,
                                                   const proto::DiskKeyRecord& key) const {
   const auto& servers = state_.get_map().servers;
@@ -151,18 +189,23 @@ std::optional<ServerId> KeyCustody::select_holder(ServerId owner_id,
     const bool is_unable_to_store = inventory != nullptr && !inventory->error().empty() &&
                                     find_sealed_key(copy, key.disk_id()) == nullptr;
     if (get_copy_state(copy, key.disk_id()) != proto::KEY_COPY_DETACHED && !is_unable_to_store &&
-        servers.at(copy.server_id()).host != owner->host) {
+        !is_holder_lost(copy.server_id()) && servers.at(copy.server_id()).host != owner->host) {
       holders.push_back(&servers.at(copy.server_id()));
     }
   }
-  if (holders.size() > kSealedCopyCount) {
+  // An erased copy leaves a tombstone for good, so a copy is added and none is moved.
+  const bool lacks_copy = holders.size() <= kSealedCopyCount;
+  const bool lacks_site =
+      count_labels(holders, &ServerEntry::site) < std::min(site_count_, kSealedCopyCount + 1);
+  const bool lacks_rack =
+      count_labels(holders, &ServerEntry::rack) < std::min(rack_count_, kSealedCopyCount + 1);
+  if (!lacks_copy && !lacks_site && !lacks_rack) {
     return std::nullopt;
   }
   std::optional<std::tuple<std::ptrdiff_t, std::ptrdiff_t, std::uint64_t, ServerId>> best;
   for (const auto& [server_id, store] : stores_) {
     const ServerEntry* entry = find_value(servers, server_id);
-    if (entry == nullptr || !tracker_.is_up(server_id) || store.inventory.store_id() == 0 ||
-        !store.inventory.error().empty() ||
+    if (!can_hold_keys(server_id, store) ||
         absl::c_linear_search(store.inventory.erased_disk_ids(), key.disk_id()) ||
         std::ranges::count(holders, entry->host, &ServerEntry::host) > 0) {
       continue;
@@ -172,7 +215,9 @@ std::optional<ServerId> KeyCustody::select_holder(ServerId owner_id,
     const std::tuple rank(std::ranges::count(holders, entry->site, &ServerEntry::site),
                           std::ranges::count(holders, entry->rack, &ServerEntry::rack),
                           compute_content_hash(std::as_bytes(std::span(pair))), server_id);
-    if (!best || rank < *best) {
+    const bool is_useful = lacks_copy || (lacks_site && std::get<0>(rank) == 0) ||
+                           (lacks_rack && std::get<1>(rank) == 0);
+    if (is_useful && (!best || rank < *best)) {
       best = rank;
     }
   }
@@ -188,18 +233,6 @@ bool KeyCustody::is_copy_erased(const proto::KeyCopy& copy, std::uint64_t disk_i
   return inventory != nullptr &&
          (inventory->store_id() == copy.store_id() || is_mutated("keys_ignore_store_id")) &&
          absl::c_linear_search(inventory->erased_disk_ids(), disk_id);
-}
-
-bool KeyCustody::are_partitions_replicated(ServerId server_id) const {
-  const auto& rows = state_.get_map().rows;
-  for (PartitionId partition_id = 0; partition_id < rows.size(); ++partition_id) {
-    if ((rows[partition_id].replicas.size() < kReplicaCount ||
-         rows[partition_id].has_member(server_id)) &&
-        !tracker_.is_fully_replicated(partition_id)) {
-      return false;
-    }
-  }
-  return true;
 }
 
 proto::KeyCopy KeyCustody::make_copy(ServerId server_id) const {
@@ -250,7 +283,7 @@ bool KeyCustody::update_key(const proto::ServerRecord& owner, proto::DiskKeyReco
   }
   if (has_left(owner, key.disk_id())) {
     // A disk that has left keeps its contents for as long as they might help a salvage.
-    key.set_is_retired(are_partitions_replicated(owner_id));
+    key.set_is_retired(is_cluster_fully_replicated(state_, tracker_));
     return is_changed || key.is_retired();
   }
   if (find_source(owner_id, key) != nullptr) {
@@ -288,12 +321,23 @@ void KeyCustody::add_orders(ServerId owner_id, const proto::DiskKeyRecord& key) 
 }
 
 void KeyCustody::adopt_lost_recovery_key(ChangeDraft& draft) const {
+  // Whoever sets the recovery key can open every disk, so the report of one server is not enough.
+  const auto& servers = state_.get_map().servers;
+  absl::btree_map<std::pair<std::uint64_t, std::string>, std::vector<ServerId>> reporter_ids;
   for (const auto& [server_id, store] : stores_) {
-    if (has_lost_recovery_key(draft.get_disk_encryption(), store.inventory)) {
+    if (servers.contains(server_id) &&
+        has_lost_recovery_key(draft.get_disk_encryption(), store.inventory)) {
+      reporter_ids[{store.inventory.key_sequence(), store.inventory.recovery_public_key()}]
+          .push_back(server_id);
+    }
+  }
+  for (const auto& [key, server_ids] : reporter_ids) {
+    if (2 * server_ids.size() > std::max(servers.size(), std::size_t{kReplicaCount})) {
       proto::DiskEncryption encryption = draft.get_disk_encryption();
-      encryption.set_recovery_public_key(store.inventory.recovery_public_key());
-      encryption.set_key_sequence(store.inventory.key_sequence());
-      log_encryption(draft, encryption, fmt::format("; restored from server {}", server_id));
+      encryption.set_key_sequence(key.first);
+      encryption.set_recovery_public_key(key.second);
+      log_encryption(draft, encryption,
+                     fmt::format("; restored from {} servers", server_ids.size()));
       draft.set_disk_encryption(encryption);
     }
   }
@@ -306,6 +350,7 @@ void KeyCustody::update_records(ChangeDraft& draft) {
   }
   next_update_time_ = tracker_.get_running_time() + std::ssize(stores_) * kUpdateIntervalPerStore;
   check_invariants();
+  count_failure_domains();
   // Only a server that has registered shows that this is the cluster's state.
   if (draft.get_disk_encryption().recovery_public_key().empty() && !stores_.empty()) {
     proto::DiskEncryption encryption = draft.get_disk_encryption();

@@ -40,11 +40,16 @@ class KeyCustody {
                                                     const proto::ForgetKeyCopiesRequest& request);
   [[nodiscard]] proto::ListDiskKeysReply list_keys(const proto::ListDiskKeysRequest& request) const;
 
+  /// Whether the server has its recovery key from a change that a recovery has lost.
+  [[nodiscard]] bool has_later_recovery_key(ServerId server_id) const;
   [[nodiscard]] proto::KeyCopyState get_copy_state(const proto::KeyCopy& copy,
                                                    std::uint64_t disk_id) const;
   /// Returns null if the server has reported no store to this leader.
   [[nodiscard]] const proto::KeyInventory* find_inventory(ServerId server_id) const;
-  /// Returns a server whose store could take a further sealed copy, if one is needed.
+  /// Whether the server has been down for the rebuild delay, outside maintenance.
+  [[nodiscard]] bool is_holder_lost(ServerId server_id) const;
+  /// Returns a server whose store could take a further sealed copy, if the key has too few, or if
+  /// that puts one in a further site or rack.
   [[nodiscard]] std::optional<ServerId> select_holder(ServerId owner_id,
                                                       const proto::DiskKeyRecord& key) const;
   /// Returns the sealed key that the other copies should equal, or null.
@@ -60,7 +65,9 @@ class KeyCustody {
   [[nodiscard]] const proto::SealedKey* find_sealed_key(const proto::KeyCopy& copy,
                                                         std::uint64_t disk_id) const;
   [[nodiscard]] bool is_copy_erased(const proto::KeyCopy& copy, std::uint64_t disk_id) const;
-  [[nodiscard]] bool are_partitions_replicated(ServerId server_id) const;
+  /// Whether the server runs, and has a store that works.
+  [[nodiscard]] bool can_hold_keys(ServerId server_id, const Store& store) const;
+  void count_failure_domains();
   [[nodiscard]] proto::KeyCopy make_copy(ServerId server_id) const;
   void adopt_lost_recovery_key(ChangeDraft& draft) const;
   void record_reported_copies(ChangeDraft& draft, ServerId holder_id) const;
@@ -75,6 +82,9 @@ class KeyCustody {
   absl::btree_map<ServerId, Store> stores_;
   /// Derived only from the committed state.
   absl::btree_map<ServerId, proto::KeyOrders> orders_;
+  /// Of the servers that could hold keys at the last update.
+  std::size_t site_count_ = 0;
+  std::size_t rack_count_ = 0;
   /// A reading of the tracker's running time.
   Duration next_update_time_{};
 };

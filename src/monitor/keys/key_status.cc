@@ -8,11 +8,16 @@
 namespace kobalt {
 namespace {
 
+/// Requires a copy that its server cannot erase now.
 std::string describe_copy(const proto::KeyCopy& copy, proto::KeyCopyState state) {
-  return fmt::format("server {} ({}{})", copy.server_id(), copy.host(),
-                     state == proto::KEY_COPY_OFFLINE    ? ", down"
-                     : state == proto::KEY_COPY_DETACHED ? ", a boot device that no longer reports"
-                                                         : "");
+  return fmt::format("server {} ({}, {})", copy.server_id(), copy.host(),
+                     state == proto::KEY_COPY_OFFLINE    ? "down"
+                     : state == proto::KEY_COPY_DETACHED ? "a boot device that no longer reports"
+                                                         : "its key store fails");
+}
+
+std::string format_subject(const proto::DiskKeyRecord& key) {
+  return fmt::format("disk {:016x}", key.disk_id());
 }
 
 class KeySurvey {
@@ -26,7 +31,14 @@ class KeySurvey {
       findings_.push_back(make_finding("key_store", fmt::format("server {}", server_id),
                                        "cannot save disk keys: " + inventory->error()));
     }
+    if (custody_.has_later_recovery_key(server_id)) {
+      findings_.push_back(make_finding(
+          "key_unprotected", fmt::format("server {}", server_id),
+          "uses a recovery key that the monitors do not know; run `kobalt cluster encrypt "
+          "--recovery-key FILE --replace-recovery-key` with your present key"));
+    }
     for (const proto::DiskReport& disk : tracker_.get_view(server_id).get_disk_reports()) {
+      has_pending_work_ |= disk.has_outdated_key_slots() && tracker_.is_up(server_id);
       if (disk.condition() == proto::DISK_UP) {
         (disk.is_encrypted() ? encrypted_count_ : unencrypted_count_) += 1;
         has_pending_work_ |= disk.is_encrypted() && is_store_working(server_id) &&
@@ -38,38 +50,9 @@ class KeySurvey {
   }
 
   void add_key(const proto::ServerRecord& owner, const proto::DiskKeyRecord& key) {
-    const auto owner_id = static_cast<ServerId>(owner.server_id());
-    const std::string subject = fmt::format("disk {:016x}", key.disk_id());
-    const bool has_source = custody_.find_source(owner_id, key) != nullptr;
-    const bool is_owner_up = !owner.is_removed() && tracker_.is_up(owner_id);
-    const bool is_leaving = key.is_retired() || has_left(owner, key.disk_id());
-    std::vector<std::string> copies;
-    std::size_t sealed_count = 0;
-    for (const proto::KeyCopy& copy : key.copies()) {
-      const proto::KeyCopyState state = custody_.get_copy_state(copy, key.disk_id());
-      const bool is_reachable =
-          state < proto::KEY_COPY_OFFLINE && is_store_working(copy.server_id());
-      copies.push_back(describe_copy(copy, state));
-      has_pending_work_ |=
-          is_reachable &&
-          (is_leaving || (state == proto::KEY_COPY_PENDING && has_source && is_owner_up));
-      sealed_count += copy.server_id() != owner_id && state != proto::KEY_COPY_DETACHED &&
-                              (state != proto::KEY_COPY_PENDING || is_reachable)
-                          ? 1
-                          : 0;
-    }
-    if (is_leaving) {
-      findings_.push_back(make_finding(
-          "key_remains", subject,
-          fmt::format("(serial {}) has left the cluster, but its key remains on {}; see `kobalt "
-                      "disk key forget`",
-                      key.serial().empty() ? "unknown" : key.serial(), fmt::join(copies, ", "))));
-    } else if (has_source && custody_.select_holder(owner_id, key)) {
-      has_pending_work_ = true;
-    } else if (sealed_count == 0) {
-      findings_.push_back(
-          make_finding("key_unprotected", subject, "has no copy of its key on another host"));
-    }
+    key.is_retired() || has_left(owner, key.disk_id())
+        ? add_leaving_key(key)
+        : add_used_key(static_cast<ServerId>(owner.server_id()), key);
   }
 
   void add_to_status(bool is_paused, proto::ClusterStatus& status) {
@@ -97,6 +80,63 @@ class KeySurvey {
   }
 
  private:
+  /// Names the stores only once all that remain need an operator, because the remedy is to erase
+  /// them. The others have the keys of disks in use.
+  void add_leaving_key(const proto::DiskKeyRecord& key) {
+    std::vector<std::string> unreachable_copies;
+    for (const proto::KeyCopy& copy : key.copies()) {
+      const proto::KeyCopyState state = custody_.get_copy_state(copy, key.disk_id());
+      if (state < proto::KEY_COPY_OFFLINE && is_store_working(copy.server_id())) {
+        has_pending_work_ = true;
+      } else {
+        unreachable_copies.push_back(describe_copy(copy, state));
+      }
+    }
+    if (!key.is_retired() || std::ssize(unreachable_copies) == key.copies_size()) {
+      findings_.push_back(make_finding(
+          "key_remains", format_subject(key),
+          fmt::format("(serial {}) has left the cluster, but its key {}",
+                      key.serial().empty() ? "unknown" : key.serial(),
+                      key.is_retired() ? fmt::format("remains on {}; see `kobalt disk key forget`",
+                                                     fmt::join(unreachable_copies, ", "))
+                                       : "is kept until every partition has three copies")));
+    }
+  }
+
+  void add_used_key(ServerId owner_id, const proto::DiskKeyRecord& key) {
+    const bool has_source = custody_.find_source(owner_id, key) != nullptr;
+    const bool is_owner_up = tracker_.is_up(owner_id);
+    const bool is_being_sealed = !has_source && will_seal_key(owner_id, key.disk_id());
+    bool is_protected = false;
+    for (const proto::KeyCopy& copy : key.copies()) {
+      const proto::KeyCopyState state = custody_.get_copy_state(copy, key.disk_id());
+      const bool is_coming = state == proto::KEY_COPY_PENDING &&
+                             is_store_working(copy.server_id()) && (has_source || is_being_sealed);
+      has_pending_work_ |= is_coming && is_owner_up;
+      const bool is_unreported = custody_.find_inventory(copy.server_id()) == nullptr;
+      is_protected |=
+          copy.server_id() != owner_id &&
+          (state == proto::KEY_COPY_STORED || is_coming ||
+           (state == proto::KEY_COPY_PENDING && is_unreported) ||
+           (state == proto::KEY_COPY_OFFLINE && !custody_.is_holder_lost(copy.server_id())));
+    }
+    if (has_source && custody_.select_holder(owner_id, key)) {
+      has_pending_work_ = true;
+    } else if (!is_protected) {
+      findings_.push_back(make_finding(
+          "key_unprotected", format_subject(key),
+          "has no copy of its key on another host that the present recovery key opens"));
+    }
+  }
+
+  /// Whether the disk's server is about to report its key, sealed to the present recovery key.
+  [[nodiscard]] bool will_seal_key(ServerId owner_id, std::uint64_t disk_id) const {
+    const proto::KeyInventory* inventory = custody_.find_inventory(owner_id);
+    return is_store_working(owner_id) && !custody_.has_later_recovery_key(owner_id) &&
+           (inventory == nullptr ||
+            std::ranges::count(inventory->keys(), disk_id, &proto::SealedKey::disk_id) > 0);
+  }
+
   [[nodiscard]] bool is_store_working(ServerId server_id) const {
     const proto::KeyInventory* inventory = custody_.find_inventory(server_id);
     return tracker_.is_up(server_id) && (inventory == nullptr || inventory->error().empty());

@@ -92,11 +92,18 @@ std::vector<proto::DiskReport> collect_reports(const ServerView& view) {
   return reports;
 }
 
-proto::ListDisksReply list_removed_disks(const ClusterState& state, ServerId server_id) {
+Result<proto::ListDisksReply> list_removed_disks(const ClusterState& state,
+                                                 const ServerTracker& tracker, ServerId server_id) {
   proto::ListDisksReply reply;
   if (const proto::ServerRecord* record = find_value(state.get_servers(), server_id)) {
     *reply.mutable_removed_disk_ids() = record->removed_disk_ids();
     if (record->is_removed()) {
+      if (!is_cluster_fully_replicated(state, tracker)) {
+        return make_error(ErrorCode::kInUse,
+                          "server {} was removed, but some partitions do not have three copies "
+                          "yet; run `kobalt wait --healthy`",
+                          server_id);
+      }
       for (const proto::DiskState& disk : record->disks()) {
         reply.add_removed_disk_ids(disk.disk_id());
       }
@@ -106,6 +113,15 @@ proto::ListDisksReply list_removed_disks(const ClusterState& state, ServerId ser
 }
 
 }  // namespace
+
+bool is_cluster_fully_replicated(const ClusterState& state, const ServerTracker& tracker) {
+  for (PartitionId partition_id = 0; partition_id < state.get_map().rows.size(); ++partition_id) {
+    if (!tracker.is_fully_replicated(partition_id)) {
+      return false;
+    }
+  }
+  return state.get_history().get_unconfirmed_count() == 0;
+}
 
 std::vector<proto::ListedDisk> list_server_disks(const ClusterState& state,
                                                  const ServerTracker& tracker, ServerId server_id) {
@@ -138,8 +154,8 @@ std::vector<proto::ListedDisk> list_server_disks(const ClusterState& state,
 Result<proto::ListDisksReply> list_disks(const ClusterState& state, const ServerTracker& tracker,
                                          const proto::ListDisksRequest& request) {
   if (request.lists_removed_disks()) {
-    return parse_server_id(request.server_id()).map([&](ServerId server_id) {
-      return list_removed_disks(state, server_id);
+    return parse_server_id(request.server_id()).and_then([&](ServerId server_id) {
+      return list_removed_disks(state, tracker, server_id);
     });
   }
   proto::ListDisksReply reply;
@@ -147,6 +163,9 @@ Result<proto::ListDisksReply> list_disks(const ClusterState& state, const Server
   for (const auto& [server_id, entry] : state.get_map().servers) {
     if (request.server_id() == 0 || request.server_id() == server_id) {
       has_server = true;
+      if (request.server_id() != 0) {
+        *reply.mutable_added_paths() = state.get_servers().at(server_id).disk_paths().added();
+      }
       for (proto::ListedDisk& disk : list_server_disks(state, tracker, server_id)) {
         *reply.add_disks() = std::move(disk);
       }

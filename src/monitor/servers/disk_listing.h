@@ -7,6 +7,10 @@
 
 namespace kobalt {
 
+/// Whether every row is confirmed and has three complete replicas. The state does not record which
+/// partitions a disk had when it left, so only then is such a disk certainly not needed.
+bool is_cluster_fully_replicated(const ClusterState& state, const ServerTracker& tracker);
+
 /// Describes the disks of a server that is in the committed map.
 std::vector<proto::ListedDisk> list_server_disks(const ClusterState& state,
                                                  const ServerTracker& tracker, ServerId server_id);

@@ -57,6 +57,26 @@ Result<void> validate_failure_extent(const ClusterMap& map, const ServerTracker&
                     down_servers.size(), map.servers.size());
 }
 
+/// Whether a partition that the server has left is still being copied to a replica. A server that
+/// has left the map cannot return, so until then it stays.
+bool is_rebuild_running(const ClusterState& state, const ServerTracker& tracker,
+                        ServerId server_id) {
+  const auto& copies = state.get_retained_copies();
+  for (auto copy = copies.lower_bound({server_id, 0});
+       copy != copies.end() && copy->first.server_id == server_id; ++copy) {
+    const PartitionId partition_id = copy->first.partition_id;
+    const auto is_incomplete = [&](ServerId replica_id) {
+      const CopyState copy_state = tracker.get_copy_state(replica_id, partition_id);
+      return copy_state != CopyState::kDown && copy_state != CopyState::kComplete;
+    };
+    if (!state.is_abandoned(copy->first) &&
+        std::ranges::any_of(state.get_map().rows[partition_id].replicas, is_incomplete)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Result<ServerId> find_unchanged_server(const ChangeDraft& draft, std::uint32_t raw_server_id,
                                        std::uint64_t known_sequence) {
   return find_server(draft, raw_server_id).and_then([&](ServerId server_id) {
@@ -94,7 +114,8 @@ void MembershipPolicy::update_members(ChangeDraft& draft, bool is_salvaging) {
                                     !list_abandoned_partitions(state, server_id).empty()) &&
                                    tracker_.get_view(server_id).liveness != Liveness::kDown;
     if (is_removing && !is_salvaging && !has_unmerged_copy &&
-        state.get_partition_count(server_id) == 0) {
+        state.get_partition_count(server_id) == 0 &&
+        (record.is_data_loss_confirmed() || !is_rebuild_running(state, tracker_, server_id))) {
       spdlog::info("server {} leaves the map", server_id);
       draft.edit_record(server_id).set_is_removed(true);
       draft.remove_entry(server_id);

@@ -50,6 +50,8 @@ DeviceHandle::~DeviceHandle() {
   run_on_disk_loop([this] {
     label_access_.reset();
     eraser_.reset();
+    blank_check_.reset();
+    key_slot_writer_.reset();
     encrypted_device_.reset();
     fenced_device_.reset();
     device_.reset();
@@ -84,21 +86,34 @@ void DeviceHandle::read_label(Callback<DiskLabel> callback) {
   });
 }
 
+template <typename Value>
+Callback<Value> DeviceHandle::forward_to_main_loop(Callback<Value> callback) {
+  return [this, callback = std::move(callback)](const Result<Value>& result) mutable {
+    run_on_main_loop(std::bind_front(std::move(callback), result));
+  };
+}
+
 void DeviceHandle::acquire_device(bool is_takeover, Callback<void> callback) {
   run_on_disk_loop([&] {
-    fenced_device_->acquire_device(
-        is_takeover, [this, callback = std::move(callback)](const Result<void>& result) mutable {
-          run_on_main_loop(std::bind_front(std::move(callback), result));
-        });
+    fenced_device_->acquire_device(is_takeover, forward_to_main_loop<void>(std::move(callback)));
   });
 }
 
 void DeviceHandle::erase_device(Callback<void> callback) {
+  run_on_disk_loop(
+      [&] { eraser_.emplace(*fenced_device_, forward_to_main_loop<void>(std::move(callback))); });
+}
+
+void DeviceHandle::check_blank_device(Callback<bool> callback) {
   run_on_disk_loop([&] {
-    eraser_.emplace(*fenced_device_,
-                    [this, callback = std::move(callback)](const Result<void>& result) mutable {
-                      run_on_main_loop(std::bind_front(std::move(callback), result));
-                    });
+    blank_check_.emplace(*fenced_device_, forward_to_main_loop<bool>(std::move(callback)));
+  });
+}
+
+void DeviceHandle::write_key_slots(const Buffer& block, Callback<void> callback) {
+  run_on_disk_loop([&] {
+    key_slot_writer_.emplace(*fenced_device_, Buffer::copy_from(block.get_span()),
+                             forward_to_main_loop<void>(std::move(callback)));
   });
 }
 

@@ -8,8 +8,10 @@
 #include <string>
 
 #include "base/lifetime.h"
+#include "server/disk/blank_device_check.h"
 #include "server/disk/device_eraser.h"
 #include "server/disk/fenced_device.h"
+#include "server/disk/key_slot_writer.h"
 #include "server/server_options.h"
 #include "storage/device/device_access.h"
 #include "storage/encrypted_device.h"
@@ -44,6 +46,12 @@ class DeviceHandle {
   /// See DeviceEraser. Requires that no store exists.
   void erase_device(Callback<void> callback);
 
+  /// See BlankDeviceCheck. Requires that no store exists.
+  void check_blank_device(Callback<bool> callback);
+
+  /// See KeySlotWriter. Requires that no earlier call is running.
+  void write_key_slots(const Buffer& block, Callback<void> callback);
+
   // See WatchedDevice.
   [[nodiscard]] std::uint64_t get_size_bytes() const;
   [[nodiscard]] Duration get_latency() const;
@@ -59,6 +67,9 @@ class DeviceHandle {
 
   void run_on_disk_loop(absl::FunctionRef<void()> function) const;
   void run_on_main_loop(Task task) const;
+  /// Returns a callback for the disk's loop that runs `callback` on the main loop.
+  template <typename Value>
+  Callback<Value> forward_to_main_loop(Callback<Value> callback);
   template <typename Value>
   Value call_getter(Value (WatchedDevice::*getter)() const) const;
 
@@ -71,9 +82,11 @@ class DeviceHandle {
   std::unique_ptr<WatchedDevice> device_;
   /// The stores write through this.
   std::unique_ptr<FencedDevice> fenced_device_;
-  /// These four belong to the disk's loop.
+  /// These belong to the disk's loop.
   std::optional<EncryptedDevice> encrypted_device_;
   std::optional<DeviceEraser> eraser_;
+  std::optional<BlankDeviceCheck> blank_check_;
+  std::optional<KeySlotWriter> key_slot_writer_;
   std::optional<storage::DeviceAccess> label_access_;
   DiskLabel label_;
   std::size_t pending_operation_count_ = 0;

@@ -5,6 +5,7 @@
 
 #include "base/mutation.h"
 #include "base/utf8.h"
+#include "security/key_slot.h"
 #include "server/disk/key_ring.h"
 #include "server/disk/partition_bitmap.h"
 #include "server/disk/position_file.h"
@@ -25,6 +26,7 @@ constexpr Duration kStableDuration = 30s;
 constexpr Duration kBlankConfirmationDelay = 10s;
 /// A loop, NBD or device-mapper device has size 0 until it is set up.
 constexpr Duration kSizeConfirmationDelay = 30s;
+constexpr Duration kKeySlotCheckInterval = 10s;
 
 }  // namespace
 
@@ -42,6 +44,17 @@ std::uint64_t Disk::get_formattable_bytes() const {
 
 bool Disk::needs_erasure() const {
   return status_ == DiskStatus::kFailed && !is_encrypted() && context_.keys.is_enabled();
+}
+
+bool Disk::lacks_key() const {
+  return has_own_label() && is_encrypted() && !context_.keys.find_key(label_.disk_id) &&
+         !context_.keys.is_erased(label_.disk_id);
+}
+
+bool Disk::may_have_served() const {
+  return status_ == DiskStatus::kFailed &&
+         (is_record_lost_ ||
+          std::ranges::any_of(record_.incarnations(), &proto::IncarnationEntry::is_registered));
 }
 
 bool Disk::can_salvage(PartitionId partition_id) const {
@@ -76,6 +89,7 @@ proto::DiskReport Disk::build_report() const {
     report.set_latency_microseconds(device_->get_latency() / 1us);
     report.set_silence_milliseconds(static_cast<std::uint32_t>(device_->get_silence() / 1ms));
     report.set_defect(describe_defect());
+    report.set_has_outdated_key_slots(slot_key_ != get_expected_slot_key());
     return report;
   }
   const Duration status_age = context_.loop.get_time() - status_time_;
@@ -231,7 +245,32 @@ LogPosition Disk::publish_position() const {
   return position;
 }
 
+std::string Disk::get_expected_slot_key() const {
+  return context_.keys.find_sealed_key(disk_id_).value_or(proto::SealedKey()).SerializeAsString();
+}
+
+void Disk::update_key_slots() {
+  const TimePoint now = context_.loop.get_time();
+  const std::optional<proto::SealedKey> sealed = context_.keys.find_sealed_key(disk_id_);
+  if (!sealed || is_updating_key_slots_ ||
+      (slot_key_ == sealed->SerializeAsString() &&
+       now - slot_check_time_ < kKeySlotCheckInterval)) {
+    return;
+  }
+  is_updating_key_slots_ = true;
+  slot_check_time_ = now;
+  device_->write_key_slots(encode_key_slot(*sealed), [this, sealed](const Result<void>& result) {
+    is_updating_key_slots_ = false;
+    if (result) {
+      slot_key_ = sealed->SerializeAsString();
+    } else {
+      close_disk({result.error().code, "cannot write its key slots: " + result.error().message});
+    }
+  });
+}
+
 void Disk::maintain_store() {
+  update_key_slots();
   const std::uint64_t size_bytes = device_->get_size_bytes();
   if (!context_.is_finalized || context_.options.keeps_first_disk_format ||
       std::exchange(maintained_size_bytes_, size_bytes) == size_bytes) {

@@ -39,6 +39,8 @@ enum class OpenMode : std::uint8_t {
   kLabelForErasure,
   /// Opens a failed disk too: as *reinstated* if its store is intact, and otherwise read-only.
   kSalvage,
+  /// Overwrites the key slots with zeros if the device is still the same disk, and has left.
+  kEraseKeySlots,
 };
 
 class Disk;
@@ -90,6 +92,8 @@ class Disk {
   [[nodiscard]] const Error& get_error() const { return error_; }
   /// Returns the id of this server's disk that was last seen at the path, or 0.
   [[nodiscard]] std::uint64_t get_disk_id() const { return disk_id_; }
+  /// Returns the id of the label that was last read at the path, even if the disk did not open.
+  [[nodiscard]] std::uint64_t get_labeled_disk_id() const { return label_.disk_id; }
   /// Whether any label, or this server's, has been read at the path.
   [[nodiscard]] bool has_label() const { return label_.disk_id != 0; }
   [[nodiscard]] bool has_own_label() const {
@@ -105,6 +109,10 @@ class Disk {
   [[nodiscard]] bool is_encrypted() const { return label_.is_encrypted; }
   /// Whether it is failed, and has unencrypted data that must not remain in an encrypted store.
   [[nodiscard]] bool needs_erasure() const;
+  /// Whether it is this server's and encrypted, and the server has neither its key nor a tombstone.
+  [[nodiscard]] bool lacks_key() const;
+  /// Whether it is failed, and has served or has lost the record that would tell.
+  [[nodiscard]] bool may_have_served() const;
   /// Whether this process has made the device blank.
   [[nodiscard]] bool was_erased() const { return was_erased_; }
   /// Whether a failed or read-only disk may hold a readable copy of the partition.
@@ -148,7 +156,8 @@ class Disk {
   void resume_serving();
   /// Advances DiskRecord::settled_generation_revision to the server's `revision`.
   void settle_generations(std::uint64_t revision);
-  /// Raises the store's format once that is allowed, and extends it if the device has grown.
+  /// Updates the key slots, raises the store's format once that is allowed, and extends it if the
+  /// device has grown.
   void maintain_store();
   /// An operator's decision to use the disk clears the evidence against it.
   void apply_directive(const proto::DiskDirective& directive);
@@ -171,6 +180,9 @@ class Disk {
   [[nodiscard]] std::string describe_defect() const;
   [[nodiscard]] const proto::IncarnationEntry* find_resumable_entry() const;
   void begin_service(bool was_stopped_cleanly);
+  /// Returns the serialized sealed key that the key slots should have, or an empty string.
+  [[nodiscard]] std::string get_expected_slot_key() const;
+  void update_key_slots();
 
   /// Returns a callback that runs `step` outside the store's callbacks, where it may be destroyed.
   Callback<void> continue_with(Step step);
@@ -181,9 +193,15 @@ class Disk {
   void check_ownership(const Result<void>& label_read);
   void acquire_device();
   void open_store(const Result<void>& acquired);
+  void handle_key_slots_erased(const Result<void>& result);
+  /// Returns the first of DeviceSignatures::embedded that `record` does not list, or null.
+  [[nodiscard]] const std::string* find_new_signature(const proto::DiskRecord& record) const;
+  void check_embedded_signatures(const Result<void>& salvaged);
+  void handle_signature_verdict(const Result<void>& verdict);
+  void check_blank_device();
   void handle_opened(const Result<void>& result);
   void adopt_label();
-  void handle_unusable(DiskStatus status, const Error& reason, bool is_store_intact);
+  void handle_unusable(DiskStatus status, Error reason, bool is_store_intact);
   void activate_store(const Result<void>& result);
   void format_device();
   void label_for_erasure();
@@ -234,6 +252,12 @@ class Disk {
   std::uint64_t unused_key_id_ = 0;
   bool is_erasing_ = false;
   bool was_erased_ = false;
+  /// The store was damaged when it was last opened, and its record could not be salvaged.
+  bool is_record_lost_ = false;
+  /// The value of get_expected_slot_key that the slots were last seen to have, and when.
+  std::string slot_key_;
+  TimePoint slot_check_time_;
+  bool is_updating_key_slots_ = false;
 
   /// The first one is running.
   std::deque<std::pair<OpenMode, Task>> open_requests_;

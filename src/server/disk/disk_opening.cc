@@ -1,5 +1,6 @@
 // The steps of Disk::open_disk, in order.
 
+#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include "base/utf8.h"
@@ -7,6 +8,7 @@
 #include "server/disk/key_ring.h"
 #include "server/disk/position_file.h"
 #include "server/disk/rollback_check.h"
+#include "server/disk/store_sampling.h"
 #include "storage/format/superblock.h"
 
 namespace kobalt {
@@ -82,6 +84,8 @@ void Disk::start_opening() {
   open_time_ = context_.loop.get_time();
   is_reinstated_ = false;
   maintained_size_bytes_ = 0;
+  slot_key_.clear();
+  is_updating_key_slots_ = false;
   store_.reset();
   device_.reset();
   // One unreadable block means little, so a write decides whether an idle disk still works.
@@ -169,12 +173,12 @@ void Disk::check_ownership(const Result<void>& label_read) {
     // kUnavailable on all disks ends the process before a monitor can confirm their retirement.
     abort_opening(
         DiskStatus::kOffline,
-        context_.keys.is_erased(label_.disk_id)
-            ? Error{ErrorCode::kTimeout, "its key has been destroyed"}
-            : Error{ErrorCode::kUnavailable,
-                    fmt::format("it is encrypted, and this machine lacks its key; run `kobalt disk "
-                                "key restore --server {} --recovery-key FILE` there",
-                                context_.options.server_id)});
+        {ErrorCode::kTimeout,
+         context_.keys.is_erased(label_.disk_id)
+             ? "its key has been destroyed"
+             : fmt::format("it is encrypted, and this machine lacks its key; run `kobalt disk "
+                           "key restore --server {} --recovery-key FILE` there",
+                           context_.options.server_id)});
   } else {
     acquire_device();
   }
@@ -202,6 +206,13 @@ void Disk::open_store(const Result<void>& acquired) {
     abort_opening(DiskStatus::kOffline, acquired.error());
     return;
   }
+  if (open_requests_.front().first == OpenMode::kEraseKeySlots && is_encrypted() &&
+      label_.disk_id == disk_id_ && context_.is_retired(disk_id_)) {
+    device_->write_key_slots(Buffer::allocate_zeroed(kBlockBytes),
+                             continue_with(&Disk::handle_key_slots_erased));
+    return;
+  }
+  is_record_lost_ = false;
   if (is_encrypted() && !context_.keys.find_key(label_.disk_id)) {
     adopt_label();
     record_.Clear();
@@ -209,8 +220,62 @@ void Disk::open_store(const Result<void>& acquired) {
                     false);
     return;
   }
+  // Opening a store writes, so a device that another program may have used is only read at first.
+  if (find_new_signature({}) != nullptr) {
+    create_store();
+    store_->salvage_disk(continue_with(&Disk::check_embedded_signatures));
+  } else {
+    handle_signature_verdict({});
+  }
+}
+
+const std::string* Disk::find_new_signature(const proto::DiskRecord& record) const {
+  if (!signatures_->embedded) {
+    return nullptr;
+  }
+  const auto found = std::ranges::find_if(*signatures_->embedded, [&](const std::string& text) {
+    return !absl::c_linear_search(record.earlier_signatures().descriptions(), text);
+  });
+  return found == signatures_->embedded->end() ? nullptr : &*found;
+}
+
+void Disk::check_embedded_signatures(const Result<void>& salvaged) {
+  proto::DiskRecord record;
+  const bool has_record =
+      salvaged && record.ParseFromString(std::string(store_->get_owner_record()));
+  const std::string* signature = find_new_signature(record);
+  if (!has_record || signature == nullptr) {
+    handle_signature_verdict({});
+    return;
+  }
+  const Result<void> refusal = make_error(ErrorCode::kConflict, "it holds {}", *signature);
+  if (record.has_earlier_signatures()) {
+    handle_signature_verdict(refusal);
+    return;
+  }
+  // A guest can write a signature to an unencrypted disk, but cannot damage the store.
+  detect_overwritten_blocks(*store_, record.partitions(),
+                            [refusal, next = continue_with(&Disk::handle_signature_verdict)](
+                                const Result<bool>& is_overwritten) mutable {
+                              next(is_overwritten.value_or(false) ? refusal : Result<void>());
+                            });
+}
+
+void Disk::handle_signature_verdict(const Result<void>& verdict) {
+  if (!verdict) {
+    abort_opening(DiskStatus::kOffline, verdict.error());
+    return;
+  }
   create_store();
   store_->open_disk(continue_with(&Disk::handle_opened));
+}
+
+void Disk::handle_key_slots_erased(const Result<void>& result) {
+  if (result) {
+    spdlog::info("the key slots of disk {} are erased", path_);
+  }
+  open_requests_.front().first = OpenMode::kProbe;
+  open_store(result);
 }
 
 void Disk::adopt_label() {
@@ -251,13 +316,20 @@ void Disk::handle_opened(const Result<void>& result) {
   }
 }
 
-void Disk::handle_unusable(DiskStatus status, const Error& reason, bool is_store_intact) {
+void Disk::handle_unusable(DiskStatus status, Error reason, bool is_store_intact) {
+  // The damage may be another program's data, which a format would destroy.
+  if (const std::string* signature = find_new_signature(record_);
+      signature != nullptr && status == DiskStatus::kFailed && !is_store_intact) {
+    signatures_->anywhere = *signature;
+    reason.message += fmt::format(", and it holds {}", *signature);
+  }
   const OpenMode mode = status == status_ ? open_requests_.front().first : OpenMode::kProbe;
   set_closed(status, reason);
   if (mode == (needs_erasure() ? OpenMode::kErase : OpenMode::kFormat) &&
       get_formattable_bytes() > 0) {
     store_.reset();
-    format_device();
+    status == DiskStatus::kBlank&& context_.keys.is_enabled() && !was_erased_ ? check_blank_device()
+                                                                              : format_device();
   } else if (mode == OpenMode::kLabelForErasure && get_formattable_bytes() > 0) {
     store_.reset();
     label_for_erasure();
@@ -273,6 +345,13 @@ void Disk::handle_unusable(DiskStatus status, const Error& reason, bool is_store
   } else {
     abort_opening(status, reason);
   }
+}
+
+void Disk::check_blank_device() {
+  device_->check_blank_device([this](const Result<bool>& has_data) {
+    step_timer_.start(
+        {}, [this, has_data] { has_data.value_or(true) ? label_for_erasure() : format_device(); });
+  });
 }
 
 void Disk::format_device() {
@@ -320,6 +399,7 @@ void Disk::handle_erased(const Result<void>& result) {
 
 void Disk::set_new_label(std::uint64_t disk_id, bool has_key) {
   record_.Clear();
+  is_record_lost_ = false;
   disk_id_ = opening_disk_id_ = disk_id;
   label_ = {context_.cluster_id, context_.options.server_id, disk_id, has_key};
   goal_ = proto::DISK_GOAL_USE;
@@ -347,6 +427,7 @@ void Disk::handle_salvaged(const Result<void>& result) {
   if (!is_readable_ || !record_.ParseFromString(std::string(store_->get_owner_record()))) {
     record_.Clear();
   }
+  is_record_lost_ = record_.incarnations().empty();
   if (is_readable_ && open_requests_.front().first == OpenMode::kSalvage) {
     status_ = DiskStatus::kReadOnly;
     finish_opening();
@@ -397,6 +478,10 @@ void Disk::activate_store(const Result<void>& result) {
                          : result.error());
     return;
   }
+  if (is_encrypted() && signatures_->embedded && !record_.has_earlier_signatures()) {
+    record_.mutable_earlier_signatures()->mutable_descriptions()->Add(
+        signatures_->embedded->begin(), signatures_->embedded->end());
+  }
   check_position_file();
   unused_key_id_ = 0;
   was_erased_ = false;
@@ -423,7 +508,8 @@ void Disk::set_closed(DiskStatus status, Error reason) {
   }
   error_ = std::move(reason);
   probe_interval_ = std::clamp(2 * probe_interval_, kMinProbeInterval, kMaxProbeInterval);
-  const Duration replay_time = status == DiskStatus::kFailed ? now - open_time_ : Duration();
+  const bool was_replayed = status == DiskStatus::kFailed || error_.code == ErrorCode::kConflict;
+  const Duration replay_time = was_replayed ? now - open_time_ : Duration();
   next_probe_time_ = now + std::max(probe_interval_, kFailedProbeTimeDivisor * replay_time);
 }
 

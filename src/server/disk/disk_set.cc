@@ -144,6 +144,13 @@ const Disk* DiskSet::find_failed_disk() const {
   return failed == disks_.end() ? nullptr : *failed;
 }
 
+const Disk* DiskSet::find_forgotten_disk() const {
+  const auto forgotten = std::ranges::find_if(disks_, [&](const Disk* disk) {
+    return registration_.incarnation() == 0 && is_listed(*disk) && disk->may_have_served();
+  });
+  return forgotten == disks_.end() ? nullptr : *forgotten;
+}
+
 bool DiskSet::is_retired(std::uint64_t disk_id) const {
   return absl::c_linear_search(registration_.retired_disk_ids(), disk_id) ||
          (has_registration_ && keys_.is_erased(disk_id) && find_registered(disk_id) == nullptr);
@@ -169,8 +176,9 @@ bool DiskSet::may_overwrite(const Disk& disk) const {
     });
   }
   // Monitors that have lost their state do not know that the disk is needed.
-  if (!is_registered_ && check_rollback(disk.get_record(), disk.build_state(), registration_) ==
-                             RollbackVerdict::kAheadOfMonitors) {
+  if (!is_registered_ && (find_forgotten_disk() != nullptr ||
+                          check_rollback(disk.get_record(), disk.build_state(), registration_) ==
+                              RollbackVerdict::kAheadOfMonitors)) {
     return false;
   }
   SpaceUsage space{.used_bytes = disk.build_state().used_bytes()};
@@ -297,10 +305,20 @@ Result<void> DiskSet::check_disk(const Disk& disk) {
   return {};
 }
 
+bool DiskSet::erase_key_slots(std::uint64_t disk_id) {
+  const auto disk = std::ranges::find(disks_, disk_id, &Disk::get_disk_id);
+  if (disk != disks_.end() && key_slot_erasures_.try_emplace(disk_id, false).second) {
+    (*disk)->open_disk(OpenMode::kEraseKeySlots,
+                       [this, disk_id] { key_slot_erasures_[disk_id] = true; });
+  }
+  return key_slot_erasures_.contains(disk_id) && !key_slot_erasures_.at(disk_id);
+}
+
 void DiskSet::apply_key_orders(proto::KeyOrders orders) {
   auto& disk_ids = *orders.mutable_disk_ids_to_erase();
   const auto is_in_use = [this](std::uint64_t disk_id) {
-    return find_registered(disk_id) != nullptr || find_user(disk_id) != nullptr;
+    return find_registered(disk_id) != nullptr || find_user(disk_id) != nullptr ||
+           erase_key_slots(disk_id);
   };
   disk_ids.erase(std::remove_if(disk_ids.begin(), disk_ids.end(), is_in_use), disk_ids.end());
   keys_.apply_orders(orders);
@@ -376,6 +394,22 @@ Result<void> DiskSet::validate_paths() const {
         (error.code == ErrorCode::kUnavailable && ++unavailable_count == disks_.size())) {
       return make_error(error.code, "cannot use disk {}: {}", disk->get_path(), error.message);
     }
+  }
+  return {};
+}
+
+Result<void> DiskSet::validate_keys() const {
+  const auto needs_key = [this](const Disk* disk) {
+    return disk->get_status() == DiskStatus::kOffline && disk->lacks_key() &&
+           !is_retired(disk->get_labeled_disk_id());
+  };
+  const auto locked = std::ranges::find_if(disks_, needs_key);
+  if (locked != disks_.end() && std::ranges::all_of(disks_, [&](const Disk* disk) {
+        return needs_key(disk) || (disk->get_status() == DiskStatus::kOffline &&
+                                   disk->get_error().code == ErrorCode::kUnavailable);
+      })) {
+    return make_error(ErrorCode::kUnavailable, "cannot use disk {}: {}", (*locked)->get_path(),
+                      (*locked)->get_error().message);
   }
   return {};
 }
@@ -584,6 +618,12 @@ void DiskSet::remove_path(const std::string& path) {
   }
   // A probe opens even an unlisted disk for as long as it is registered.
   (*disk)->close_disk({ErrorCode::kUnavailable, "an operator removed it"});
+}
+
+void DiskSet::restore_path(const Disk& disk) {
+  if (!is_listed(disk)) {
+    set_listed(disk, true);
+  }
 }
 
 bool DiskSet::add_absent_disks(proto::RegisterServerRequest& request) const {

@@ -44,7 +44,8 @@ class DiskSet {
   [[nodiscard]] google::protobuf::RepeatedPtrField<proto::DiskState> build_states() const;
 
   [[nodiscard]] const KeyRing& get_keys() const { return keys_; }
-  /// Never erases the key of a disk that is registered.
+  /// Never erases the key of a disk that is registered. Of a disk that is still at its path, it
+  /// erases the key slots first.
   void apply_key_orders(proto::KeyOrders orders);
 
   /// Adopts the added and removed paths, unless later ones are known.
@@ -66,11 +67,19 @@ class DiskSet {
   /// Fails if a path holds another server's disk, if one holds foreign data and none a disk of this
   /// server, or if none can be opened.
   [[nodiscard]] Result<void> validate_paths() const;
+  /// Fails if no disk can be opened because keys are missing. Requires the registration, which
+  /// tells a destroyed key from a lost one.
+  [[nodiscard]] Result<void> validate_keys() const;
+  /// Returns a failed disk that may have served although the monitors have never registered this
+  /// server, or null. Such monitors have lost their state, and cannot say whether it is needed.
+  [[nodiscard]] const Disk* find_forgotten_disk() const;
   /// Starts to use the blank device at `path`.
   void add_disk(const std::string& path, Callback<void> callback);
 
   /// Stops using the device at `path`, also after a restart.
   void remove_path(const std::string& path);
+  /// Undoes remove_path for the path of `disk`, which serves and is not being removed.
+  void restore_path(const Disk& disk);
 
   /// Closes a released, unencrypted disk, which is then erased and formatted with a key.
   void close_for_conversion(std::uint64_t disk_id);
@@ -121,6 +130,8 @@ class DiskSet {
   [[nodiscard]] bool is_retired(std::uint64_t disk_id) const;
   /// Whether the disk's contents are no longer needed, and it can be used again.
   [[nodiscard]] bool may_overwrite(const Disk& disk) const;
+  /// Starts the one attempt to erase the disk's key slots. Returns whether it is still running.
+  bool erase_key_slots(std::uint64_t disk_id);
   [[nodiscard]] bool may_format(const Disk& disk) const;
   [[nodiscard]] bool can_refill() const;
   [[nodiscard]] Result<void> check_disk(const Disk& disk);
@@ -141,6 +152,8 @@ class DiskSet {
   absl::btree_set<std::uint64_t> released_disk_ids_;
   absl::btree_set<std::uint64_t> given_up_disk_ids_;
   absl::btree_set<std::uint64_t> condemned_disk_ids_;
+  /// By disk id, whether the attempt to erase its key slots has ended.
+  absl::btree_map<std::uint64_t, bool> key_slot_erasures_;
   /// By credential id, so that a forged position hides no other client's.
   absl::btree_map<std::uint64_t, PositionReports> client_positions_;
   /// Why released disks failed, by disk index, until they are formatted.

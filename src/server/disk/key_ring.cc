@@ -38,8 +38,9 @@ FileKind classify_file(std::uint64_t disk_id, const std::string& content) {
   return file.sealed().disk_id() == disk_id ? FileKind::kSealedKey : FileKind::kDamaged;
 }
 
-/// A file of `files` is replaced only by one of a higher kind.
-void merge_files(KeyFiles& files, const KeyFiles& others) {
+/// A file of `files` is replaced only by one of a higher kind. Returns whether `files` changed.
+bool merge_files(KeyFiles& files, const KeyFiles& others) {
+  bool is_changed = false;
   for (const auto& [disk_id, content] : others) {
     const std::string* known = find_value(files, disk_id);
     if (known != nullptr && *known == content) {
@@ -48,26 +49,44 @@ void merge_files(KeyFiles& files, const KeyFiles& others) {
     if (classify_file(disk_id, content) >
         (known == nullptr ? FileKind::kDamaged : classify_file(disk_id, *known))) {
       files[disk_id] = content;
+      is_changed = true;
     }
   }
+  return is_changed;
 }
 
-/// Blocks. Sets `stored_files` to the store's contents afterwards, unless it cannot be read.
-Result<void> synchronize_store(KeyStore& store, KeyFiles files, KeyFiles& stored_files) {
-  return store.read_files().and_then([&](KeyFiles found_files) {
-    stored_files = std::move(found_files);
-    merge_files(files, stored_files);
+/// Blocks. Sets `listing` to the store's contents afterwards, unless it cannot be read. A store
+/// without an id gets `new_store_id`, unless that is 0.
+Result<void> synchronize_store(KeyStore& store, KeyFiles files, std::uint64_t new_store_id,
+                               KeyListing& listing) {
+  return store.read_files().and_then([&](KeyListing found) {
+    listing = std::move(found);
+    merge_files(files, listing.files);
+    if (new_store_id != 0 && !listing.read_errors.contains(kStoreIdFileNumber)) {
+      proto::KeyFile file;
+      file.set_store_id(new_store_id);
+      files.try_emplace(kStoreIdFileNumber, file.SerializeAsString());
+    }
+    // One file that cannot be written must not keep the others from being saved.
+    Result<void> result;
     for (const auto& [disk_id, content] : files) {
-      if (const std::string* stored = find_value(stored_files, disk_id);
+      if (const std::string* stored = find_value(listing.files, disk_id);
           stored != nullptr && *stored == content) {
         continue;
       }
-      if (Result<void> written = store.write_file(disk_id, content); !written) {
-        return written;
+      // The unreadable file may be a tombstone.
+      if (listing.read_errors.contains(disk_id) &&
+          classify_file(disk_id, content) == FileKind::kSealedKey) {
+        continue;
       }
-      stored_files[disk_id] = content;
+      if (const Result<void> written = store.write_file(disk_id, content); written) {
+        listing.files[disk_id] = content;
+        listing.read_errors.erase(disk_id);
+      } else if (result) {
+        result = written;
+      }
     }
-    return Result<void>();
+    return result;
   });
 }
 
@@ -106,18 +125,44 @@ KeyRing::KeyRing(EventLoop& loop, const ServerOptions& options)
   if (options.key_store == nullptr) {
     return;
   }
-  const Result<KeyFiles> stored_files = options.key_store->read_files();
-  merge_files(files_, stored_files.value_or(KeyFiles()));
-  // Monitors that have lost the setting must not make this server format a disk unencrypted.
-  for (const auto& [disk_id, content] : KeyFiles(files_)) {
-    const proto::SealedKey sealed = parse_key_file(content).sealed();
-    if ((!is_enabled() || sealed.key_sequence() > key_sequence_) &&
-        extract_disk_key(disk_id, content)) {
-      set_recovery_key(sealed.recovery_public_key(), sealed.key_sequence());
-    }
+  const Result<KeyListing> listing = options.key_store->read_files();
+  if (listing) {
+    adopt_files(listing->files);
   }
-  if (!files_.empty() || !stored_files) {
+  if (!is_synchronizing_ && (!files_.empty() || !listing || !listing->read_errors.empty())) {
     start_synchronization();
+  }
+}
+
+void KeyRing::adopt_files(const KeyFiles& stored_files) {
+  if (!merge_files(files_, stored_files)) {
+    return;
+  }
+  // Monitors that have lost the setting must not make this server format a disk unencrypted.
+  if (!is_enabled()) {
+    std::multimap<std::uint64_t, std::string, std::greater<>> public_keys_by_sequence;
+    for (const auto& [disk_id, content] : files_) {
+      if (const proto::SealedKey sealed = parse_key_file(content).sealed();
+          extract_disk_key(disk_id, content)) {
+        public_keys_by_sequence.emplace(sealed.key_sequence(), sealed.recovery_public_key());
+      }
+    }
+    for (const auto& [key_sequence, public_key] : public_keys_by_sequence) {
+      if (!is_enabled()) {
+        set_recovery_key(public_key, key_sequence);
+      }
+    }
+  } else {
+    // A file that was unreadable, or that an operator has restored, may predate a replacement.
+    seal_own_keys();
+  }
+}
+
+void KeyRing::seal_own_keys() {
+  for (const auto& [disk_id, content] : files_) {
+    if (const std::optional<Secret> disk_key = extract_disk_key(disk_id, content)) {
+      put_own_key(parse_key_file(content).sealed(), *disk_key);
+    }
   }
 }
 
@@ -135,17 +180,19 @@ void KeyRing::set_recovery_key(const std::string& recovery_public_key, std::uint
   }
   recovery_public_key_ = recovery_public_key;
   key_sequence_ = key_sequence;
-  for (const auto& [disk_id, content] : files_) {
-    if (const std::optional<Secret> disk_key = extract_disk_key(disk_id, content)) {
-      put_own_key(parse_key_file(content).sealed(), *disk_key);
-    }
-  }
+  seal_own_keys();
   start_synchronization();
 }
 
 std::optional<Secret> KeyRing::find_key(std::uint64_t disk_id) const {
   const std::string* content = find_value(files_, disk_id);
   return content == nullptr ? std::nullopt : extract_disk_key(disk_id, *content);
+}
+
+std::optional<proto::SealedKey> KeyRing::find_sealed_key(std::uint64_t disk_id) const {
+  return is_enabled() && find_key(disk_id)
+             ? std::optional(parse_key_file(files_.at(disk_id)).sealed())
+             : std::nullopt;
 }
 
 bool KeyRing::is_erased(std::uint64_t disk_id) const {
@@ -232,15 +279,12 @@ void KeyRing::start_synchronization() {
   }
   timer_.start(kSynchronizationTimeout, [this] { handle_timeout(); });
   current_waiters_ = std::exchange(waiters_, {});
-  if (is_enabled() && !files_.contains(kStoreIdFileNumber)) {
-    proto::KeyFile file;
-    file.set_store_id(loop_.generate_random() | 1U);
-    files_[kStoreIdFileNumber] = file.SerializeAsString();
-  }
-  const auto outcome = std::make_shared<std::pair<KeyFiles, Result<void>>>();
+  const std::uint64_t new_store_id =
+      is_enabled() && !files_.contains(kStoreIdFileNumber) ? loop_.generate_random() | 1U : 0;
+  const auto outcome = std::make_shared<std::pair<KeyListing, Result<void>>>();
   loop_.run_in_background(
-      [outcome, store = options_.key_store, files = files_]() mutable {
-        outcome->second = synchronize_store(*store, std::move(files), outcome->first);
+      [outcome, new_store_id, store = options_.key_store, files = files_]() mutable {
+        outcome->second = synchronize_store(*store, std::move(files), new_store_id, outcome->first);
       },
       lifetime_.guard([this, outcome] {
         finish_synchronization(outcome->first, outcome->second);
@@ -255,9 +299,12 @@ void KeyRing::handle_timeout() {
   notify_waiters(waiters_, make_timeout_error());
 }
 
-void KeyRing::finish_synchronization(const KeyFiles& stored_files, const Result<void>& result) {
-  merge_files(files_, stored_files);
-  set_inventory(build_inventory(stored_files, options_.server_id), result);
+void KeyRing::finish_synchronization(const KeyListing& listing, const Result<void>& result) {
+  adopt_files(listing.files);
+  set_inventory(build_inventory(listing.files, options_.server_id),
+                !result || listing.read_errors.empty()
+                    ? result
+                    : tl::unexpected(listing.read_errors.begin()->second));
   is_synchronizing_ = is_synchronization_overdue_ = false;
   timer_.start(has_changes_ ? Duration() : kSynchronizationInterval,
                [this] { start_synchronization(); });

@@ -25,6 +25,8 @@ class KeyRing {
   void learn_recovery_key(const std::string& recovery_public_key);
 
   [[nodiscard]] std::optional<Secret> find_key(std::uint64_t disk_id) const;
+  /// Returns an own disk's key, sealed to the present recovery key.
+  [[nodiscard]] std::optional<proto::SealedKey> find_sealed_key(std::uint64_t disk_id) const;
   [[nodiscard]] bool is_erased(std::uint64_t disk_id) const;
   /// Returns the disk id of a new key. Requires is_enabled.
   std::uint64_t create_key(const std::string& serial);
@@ -37,9 +39,12 @@ class KeyRing {
 
  private:
   void set_recovery_key(const std::string& recovery_public_key, std::uint64_t key_sequence);
+  /// Merges `stored_files` into `files_`, and seals the own keys among them to the recovery key.
+  void adopt_files(const KeyFiles& stored_files);
+  void seal_own_keys();
   void put_own_key(proto::SealedKey sealed, const Secret& disk_key);
   void start_synchronization();
-  void finish_synchronization(const KeyFiles& stored_files, const Result<void>& result);
+  void finish_synchronization(const KeyListing& listing, const Result<void>& result);
   void handle_timeout();
   void set_inventory(proto::KeyInventory inventory, const Result<void>& result);
   void check_invariants() const;

@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 struct MemoryKeyStore final : KeyStore {
-  Result<KeyFiles> read_files() override { return files; }
+  Result<KeyListing> read_files() override { return KeyListing{files}; }
   Result<void> write_file(std::uint64_t disk_id, const std::string& content) override {
     files[disk_id] = content;
     return {};
