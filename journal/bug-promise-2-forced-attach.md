@@ -12,4 +12,4 @@
   harness's check has no exception any more.
 - **Test.** The scenario `force_attach_without_fenced_quorum`.
 - **Cost.** While two replicas of one of its chunks are dead, a volume cannot be attached with `--force`.
-  `detach --force` and a plain attach still take it from a dead holder.
+  `detach --force` and a plain attach still took it from a dead holder, which was [DATA-201](bug-data-201-forced-detach.md).

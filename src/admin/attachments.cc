@@ -145,11 +145,16 @@ Result<void> remove_gateway(Session& session, const AttachmentOptions& options) 
         "volume '{}' is attached to {}, and not to {}; name the holder with --gateway",
         volume->name(), volume->holder(), request.holder());
   }
-  volume = session.call_monitor(kLeaveVolume, request);
+  const auto release_method = options.is_machine_off ? kReleaseEndedHolder : kReleaseVolume;
+  // A restricted gateway may only leave a volume that it has not attached.
+  const bool may_release =
+      check_method_access(release_method.id, session.get_runtime().get_credential().role)
+          .has_value();
+  volume = session.call_monitor(may_release ? release_method : kLeaveVolume, request);
   if (get_error_code(volume) == ErrorCode::kInUse) {
     std::ignore = poll_condition(
         session.get_front_end(), "the lease to expire", kReleaseTimeout, [&](Duration /*timeout*/) {
-          volume = session.call_monitor(kReleaseVolume, request);
+          volume = session.call_monitor(release_method, request);
           return get_error_code(volume) == ErrorCode::kInUse ? PendingWork(request.holder())
                                                              : PendingWork();
         });

@@ -14,6 +14,8 @@ struct AttachmentOptions {
   std::string gateway_name;
   std::string tcp_address;
   bool is_forced = false;
+  /// For a forced detach: no earlier holder runs, so the servers need not confirm its fence.
+  bool is_machine_off = false;
   bool is_migrating = false;
   /// By default NBD, or the protocol of the other gateway of a migration.
   std::optional<proto::ExportProtocol> protocol;

@@ -67,6 +67,10 @@ void add_attachment_commands(const CommandGroup& volume_group) {
   CLI::App& detach =
       add_command({"detach", "Stop exporting a volume", "kobalt volume detach vm-1"}, run_detach);
   detach.add_flag("--force", options->is_forced, "Take the volume from a gateway that is down");
+  detach
+      .add_flag("--machine-is-off", options->is_machine_off,
+                "That gateway cannot run any more, so wait for no server to confirm its fence")
+      ->needs("--force");
   detach.add_flag("--if-exists", options->may_be_absent,
                   "Succeed if the gateway does not have the volume");
 }

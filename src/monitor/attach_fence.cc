@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/map_lookup.h"
+#include "base/mutation.h"
 #include "monitor/catalog/attachments.h"
 #include "monitor/catalog/volume_record.h"
 
@@ -35,20 +36,32 @@ Result<void> check_fence(const ClusterMap& map, const proto::VolumeRecord& volum
       return make_error(
           ErrorCode::kUnavailable,
           "cannot fence the holder of volume '{}': servers {} do not answer, and could still "
-          "acknowledge its writes. Bring one of them back. If the holder is dead, use `kobalt "
-          "volume detach --force` and attach without --force",
+          "acknowledge its writes. Bring one of them back. If the holder's machine is off, use "
+          "`kobalt volume detach --force --machine-is-off` and attach without --force",
           volume.name(), fmt::join(server_ids, " and "));
     }
   }
   return {};
 }
 
+/// Checks the fence of every attachment that was taken from its holder.
+Result<void> check_takeover_fence(Leader& leader, const proto::VolumeRecord& volume) {
+  if (volume.is_clean() || is_mutated("r3_skip_takeover_fence")) {
+    return {};
+  }
+  return check_fence(leader.get_state().get_map(), volume, [&](ServerId server_id) {
+    return leader.get_distributor().is_unfenced(server_id, get_takeover_revision(volume));
+  });
+}
+
 }  // namespace
 
 Result<void> check_fence_possible(Leader& leader, const ChangeDraft& draft,
                                   const proto::AttachVolumeRequest& request) {
-  if (request.mode() != proto::ATTACH_FORCE || is_snapshot_name(request.name()) ||
-      request.snapshot_id() != 0 || !request.since_snapshot().empty()) {
+  const bool is_forced = request.mode() == proto::ATTACH_FORCE;
+  if ((!is_forced && request.mode() != proto::ATTACH_EXCLUSIVE) ||
+      is_snapshot_name(request.name()) || request.snapshot_id() != 0 ||
+      !request.since_snapshot().empty()) {
     return {};
   }
   const Result<proto::VolumeRecord> volume =
@@ -57,10 +70,21 @@ Result<void> check_fence_possible(Leader& leader, const ChangeDraft& draft,
       is_repetition(volume->attach_token(), request.request_token())) {
     return {};
   }
+  if (!is_forced) {
+    return volume->holder().empty() ? check_takeover_fence(leader, *volume) : Result<void>();
+  }
   return check_fence(leader.get_state().get_map(), *volume, [&](ServerId server_id) {
     const ServerView& view = leader.get_tracker().get_view(server_id);
     return view.liveness == Liveness::kDown && !view.is_stopped;
   });
+}
+
+Result<void> check_join_fenced(Leader& leader, const ChangeDraft& draft,
+                               const proto::SharingRequest& request) {
+  const Result<proto::VolumeRecord> volume =
+      load_volume(draft, request.name(), request.volume_id());
+  return volume && volume->holder().empty() ? check_takeover_fence(leader, *volume)
+                                            : Result<void>();
 }
 
 void distribute_fence(Leader& leader, proto::AttachMode mode, proto::AttachVolumeReply reply,
@@ -98,12 +122,7 @@ void distribute_fence(Leader& leader, proto::AttachMode mode, proto::AttachVolum
 void confirm_fence(Leader& leader, proto::VolumeRecord volume, Callback<proto::Empty> callback) {
   leader.get_distributor().distribute_generations(
       [&leader, volume = std::move(volume), callback = std::move(callback)]() mutable {
-        const auto is_unfenced = [&](ServerId server_id) {
-          return leader.get_distributor().is_unfenced(server_id, get_takeover_revision(volume));
-        };
-        callback(check_fence(leader.get_state().get_map(), volume, is_unfenced).map([] {
-          return proto::Empty();
-        }));
+        callback(check_takeover_fence(leader, volume).map([] { return proto::Empty(); }));
       });
 }
 

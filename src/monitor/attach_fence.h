@@ -5,20 +5,27 @@
 
 namespace kobalt {
 
-// Servers accept a holder's writes until they hear of a later generation. A forced attach therefore
-// succeeds only once those that have not heard of it are no quorum of any of the volume's chunks.
-// These functions otherwise fail with kUnavailable, so that the sender repeats its request.
+// Servers accept a holder's writes until they hear of a later generation. A forced attach, a
+// forced detach and the attach that follows it therefore succeed only once those that have not
+// heard of it are no quorum of any of the volume's chunks. These functions otherwise fail with
+// kUnavailable, so that the sender repeats its request.
 
-/// Refuses a forced attach, before it changes anything, if servers that are down prevent the fence.
+/// Refuses an attach before it changes anything: a forced one if servers that are down prevent the
+/// fence, and a plain one if the fence of an earlier holder is incomplete.
 Result<void> check_fence_possible(Leader& leader, const ChangeDraft& draft,
                                   const proto::AttachVolumeRequest& request);
+
+/// The same for a gateway that joins a volume without a holder.
+Result<void> check_join_fenced(Leader& leader, const ChangeDraft& draft,
+                               const proto::SharingRequest& request);
 
 /// Tells the servers of the committed generation in `reply` where that is needed, and completes the
 /// reply. `callback` may run inside the call.
 void distribute_fence(Leader& leader, proto::AttachMode mode, proto::AttachVolumeReply reply,
                       Callback<proto::AttachVolumeReply> callback);
 
-/// Completes a forced attach of `volume` that was committed earlier, without a new generation.
+/// Completes a forced attach or detach of `volume` that was committed earlier, without a new
+/// generation.
 void confirm_fence(Leader& leader, proto::VolumeRecord volume, Callback<proto::Empty> callback);
 
 }  // namespace kobalt

@@ -1,6 +1,7 @@
 #include "monitor/gateway_routes.h"
 
 #include "base/map_lookup.h"
+#include "monitor/attach_fence.h"
 #include "monitor/catalog/attachments.h"
 #include "monitor/catalog/rename.h"
 #include "monitor/catalog/volume_record.h"
@@ -50,18 +51,29 @@ void handle_snapshot_open(Leader& leader, proto::SnapshotAttachmentRequest reque
       kSendReply);
 }
 
+/// `kRelease` is release_volume or release_ended_holder.
+template <auto kRelease>
 void handle_release(Leader& leader, proto::SharingRequest request, Responder responder) {
   RequestRouter::submit_request(
       leader, Scope::kRecords, std::move(request), std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {
-        return release_volume(draft, self.get_leases(), queued, self.get_time());
+        return kRelease(draft, self.get_leases(), queued, self.get_time());
       },
       [](Leader& self, const auto&, proto::VolumeInfo reply, Responder pending) {
+        const proto::VolumeRecord* volume =
+            find_value(self.get_state().get_volumes(), reply.volume_id());
+        if (volume == nullptr) {
+          pending.send_reply(reply);
+          return;
+        }
         // A holder that has only lost the monitors learns from the servers that it is fenced.
-        self.get_distributor().distribute_generations(
-            [reply = std::move(reply), pending = std::move(pending)]() mutable {
-              pending.send_reply(reply);
-            });
+        confirm_fence(self, *volume,
+                      [reply, pending = std::move(pending)](Result<proto::Empty> fence) mutable {
+                        if (!fence) {
+                          fence.error().message += ". The other servers refuse that holder already";
+                        }
+                        pending.send_result(fence.map([&](const proto::Empty&) { return reply; }));
+                      });
       });
 }
 
@@ -125,7 +137,8 @@ void add_gateway_routes(RequestRouter& router) {
     leader.get_status_service().get_holders().record_snapshot_wait(responder.get_caller(), report);
     responder.send_reply(proto::Empty());
   });
-  router.route_request(kReleaseVolume, handle_release);
+  router.route_request(kReleaseVolume, handle_release<release_volume>);
+  router.route_request(kReleaseEndedHolder, handle_release<release_ended_holder>);
   router.route_request(kPollGateway, handle_poll);
   router.route_request(kCallGateway, [](Leader& leader, const auto& request, Responder responder) {
     log_command(leader, request, responder.get_caller());

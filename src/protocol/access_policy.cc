@@ -150,6 +150,7 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kListAttachments.id, kGateways},
     {kReportSnapshotWait.id, kGateways},
     {kReleaseVolume.id, kClients},
+    {kReleaseEndedHolder.id, kClients},
     {kPollGateway.id, kGateways},
     {kCallGateway.id, kAdmins},
     {kLogGatewayCommand.id, kClients},

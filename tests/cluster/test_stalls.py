@@ -37,7 +37,9 @@ def start_snapshot_without_quorum(cluster):
     handle = connect_nbd(uri)
     write_range(handle, offset_bytes, OLD_BLOCK)
     cluster.wait_until_healthy()
-    cluster.kill_processes(*names)
+    # A server that has stopped cleanly counts as fenced, so a forced detach does not wait.
+    cluster.stop_processes(names[0])
+    cluster.kill_processes(names[1])
     assert not is_completed(handle, start_write(handle, 0, NEW_BLOCK), 1)
     with cluster.start_kobalt("snapshot", "create", "disk@pending") as command:
         try:

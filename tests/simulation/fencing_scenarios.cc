@@ -1,6 +1,7 @@
 // Scenarios in which a client holds an old map or an old generation.
 #include <algorithm>
 
+#include "protocol/messages/gateway_methods.h"
 #include "protocol/messages/monitor_methods.h"
 #include "simulation/gateway_scenarios.h"
 #include "simulation/scenario.h"
@@ -183,6 +184,43 @@ void force_attach_without_fenced_quorum(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// The same for a forced detach, and for the plain attach that follows it.
+void force_detach_without_fenced_quorum(Scheduler& scheduler) {
+  Parameters parameters = generate_one_partition_parameters(scheduler, 5);
+  parameters.monitor.rebuild_delay = 1h;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  Workload::VolumeSlot& slot = get_first_volume(simulation);
+  const ClientNode& old_node = *slot.current_node;
+  const auto [first, second, third] = shuffle_replicas(simulation);
+  for (const Node* node : std::array<const Node*, 3>{&old_node, first, second}) {
+    set_separated_from_monitors(simulation, *node, true);
+    set_separated(simulation, *node, *third, true);
+  }
+  scheduler.run_for(10s);
+  proto::SharingRequest request;
+  request.set_name(slot.volume.get_name());
+  request.set_holder(old_node.get_host());
+  OperatorNode& operator_node = simulation.cluster.get_operator();
+  require_condition(!operator_node.try_request(kReleaseVolume, request), "the forced detach fails");
+  require_condition(operator_node.fetch_volume(request.name()).holder().empty(),
+                    "the volume has no holder");
+  auto& clients = simulation.workload.get_clients();
+  simulation.workload.start_guest(slot, clients[&old_node == &clients[0] ? 1 : 0],
+                                  proto::ATTACH_EXCLUSIVE);
+  scheduler.run_for(15s);
+  require_condition(slot.current_guest.lock()->is_attaching(), "the plain attach waits");
+  if (simulation.random.generate_bool(0.5)) {
+    set_separated_from_monitors(simulation, *first, false);
+  } else {
+    clients[&old_node == &clients[0] ? 0 : 1].lose_power();
+    operator_node.execute_request(kReleaseEndedHolder, request);
+  }
+  simulation.cluster.wait_until("the plain attach completes",
+                                [&] { return slot.current_guest.lock()->is_attached(); });
+  simulation.require_convergence();
+}
+
 /// Two replicas do not hear that a snapshot was deleted, and compare themselves with the third,
 /// which has folded newer blocks into the snapshot's layer. Then only those two can be reached.
 void read_snapshot_during_partial_deletion(Scheduler& scheduler) {
@@ -272,6 +310,7 @@ std::vector<Scenario> list_fencing_scenarios() {
           {"converge_on_attachment_records", converge_on_attachment_records},
           {"start_gateway_under_used_name", start_gateway_under_used_name},
           {"force_attach_without_fenced_quorum", force_attach_without_fenced_quorum},
+          {"force_detach_without_fenced_quorum", force_detach_without_fenced_quorum},
           {"read_under_old_lease", read_under_old_lease},
           {"read_snapshot_during_partial_deletion", read_snapshot_during_partial_deletion},
           {"create_snapshot_during_write_on_helper", create_snapshot_during_write_on_helper},

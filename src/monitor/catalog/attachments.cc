@@ -237,6 +237,22 @@ Result<proto::VolumeInfo> release_volume(ChangeDraft& draft, LeaseTable& leases,
   });
 }
 
+Result<proto::VolumeInfo> release_ended_holder(ChangeDraft& draft, LeaseTable& leases,
+                                               const proto::SharingRequest& request,
+                                               TimePoint now) {
+  // A repetition says nothing about a holder that has attached since.
+  const Result<proto::VolumeRecord> found = load_volume(draft, request.name(), request.volume_id());
+  const bool is_repeated = found && has_taken_effect(draft, *found, request.request_token());
+  return release_volume(draft, leases, request, now).map([&](proto::VolumeInfo info) {
+    if (!is_repeated) {
+      proto::VolumeRecord volume = *draft.find_volume(info.volume_id());
+      volume.set_takeover_revision(0);
+      draft.put_volume(std::move(volume));
+    }
+    return info;
+  });
+}
+
 void fence_generations(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume,
                        Generation generation) {
   volume.set_min_next_generation(std::max(volume.min_next_generation(), generation + 1));

@@ -23,6 +23,10 @@ void detach_volume(ChangeDraft& draft, LeaseTable& leases,
 Result<proto::VolumeInfo> release_volume(ChangeDraft& draft, LeaseTable& leases,
                                          const proto::SharingRequest& request, TimePoint now);
 
+/// Like release_volume, and records that no attachment before the present one runs any more.
+Result<proto::VolumeInfo> release_ended_holder(ChangeDraft& draft, LeaseTable& leases,
+                                               const proto::SharingRequest& request, TimePoint now);
+
 /// Fences every attachment up to `generation`, which the catalog need not have issued. The holder
 /// can resume the volume.
 void fence_generations(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume,

@@ -29,8 +29,12 @@ inline constexpr Method<proto::Empty, proto::ListExportsReply> kListExports{202}
 inline constexpr Method<proto::OpenExportRequest, proto::OpenExportReply> kOpenExport{130};
 /// Sent after the gateway has stopped listening, and before it detaches.
 inline constexpr Method<proto::CloseExportRequest, proto::CloseExportReply> kCloseExport{131};
-/// Fences and removes an attached holder. Fails with kInUse until its lease has expired.
+/// Fences and removes an attached holder. Fails with kInUse until its lease has expired. Fails
+/// with kUnavailable, after it has taken effect, while a quorum of a chunk has not confirmed the
+/// fence.
 inline constexpr Method<proto::SharingRequest, proto::VolumeInfo> kReleaseVolume{132};
+/// The same if an operator states that no earlier holder runs, so that no server needs to confirm.
+inline constexpr Method<proto::SharingRequest, proto::VolumeInfo> kReleaseEndedHolder{107};
 /// A long poll: replies when there is a command, and several times per lease.
 inline constexpr Method<proto::GatewayReport, proto::GatewayInstructions> kPollGateway{133};
 /// Passes a command to a gateway, and replies with its result.

@@ -1,0 +1,20 @@
+# DATA-201: the old holder kept writing after a forced detach
+
+- **Found by** a reading of the docs' caveats, and reproduced by an independent test, both run by a model.
+- **Symptom.** The holder and two replicas were cut off. `detach --force` and a plain attach succeeded, and the old holder then had a write
+  acknowledged, which the new holder read. This is the procedure for a dead hypervisor, and Cinder's.
+- **Cause.** [PROMISE-2](bug-promise-2-forced-attach.md) made only `attach --force` wait for the servers, and its error advised this route around the wait.
+- **Fix.** A forced detach commits the fence, and succeeds only once the servers that have not confirmed it are no quorum of any chunk. A plain attach,
+  and `attach --migrate` of a volume without a holder, are refused until then, because the detach may have failed or been interrupted.
+- **Cost.** A dead hypervisor's volume cannot be attached while two replicas of one of its chunks are dead. Nothing in the cluster tells dead machines from
+  cut-off ones, so the operator does: `detach --force --machine-is-off` clears the volume's `takeover_revision`. The API has no such flag.
+- **Tests.** `test_forced_detach.py`, `force_detach_without_fenced_quorum` with the mutation `r3_skip_takeover_fence`, and `spec/forced_detach.pml`.
+
+| Option | Verdict |
+|---|---|
+| Attach, and hold only the new holder's requests to that chunk | That is the old behavior. The old guest still changes the disk. |
+| A holder without a lease stops writing | Attached volumes must serve without the monitors. |
+| A server without the monitors stops acknowledging | The same, and writes would depend on a clock. |
+| A refused connection counts as a fence | A firewall refuses too, and a killed server may resume without the monitors. |
+
+A gateway that restarts, and the standby of a migration, still take over without the check. They continue the same guest, and must serve while two servers are down.

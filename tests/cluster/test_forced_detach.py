@@ -1,0 +1,59 @@
+"""A forced detach while two replicas of a chunk cannot confirm the fence (DATA-201)."""
+
+import subprocess
+
+import nbd
+import pytest
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
+from gateway_support import SECOND_GATEWAY
+from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, read_range, write_range
+
+FORCED_DETACH = ("volume", "detach", "disk", "--gateway", "gateway-1", "--force")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(
+        servers=5, disks=1, disk_size="128M", partitions=16, gateways=2, rebuild_delay="1h"
+    )
+
+
+def pause_holder_with_two_replicas(cluster):
+    """Returns the holder's NBD handle and the names of the two replicas."""
+    handle = connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES))
+    write_range(handle, 0, OLD_BLOCK)
+    names = cluster.locate_replicas(0)[:2]
+    cluster.pause_processes("gateway-1", *names)
+    return handle, names
+
+
+def check_command_waits(command):
+    with pytest.raises(subprocess.TimeoutExpired):
+        command.wait(2 * STALL_SECONDS)
+
+
+@pytest.mark.parametrize("attach_options", [(), ("--migrate",)])
+def test_detach_and_next_attach_wait_for_a_fenced_quorum(cluster, attach_options):
+    handle, names = pause_holder_with_two_replicas(cluster)
+    with cluster.start_kobalt(*FORCED_DETACH) as detach:
+        wait_until(
+            lambda: not cluster.query_json("volume", "info", "disk")["holder"], "it is released"
+        )
+        arguments = ("volume", "attach", "disk", *SECOND_GATEWAY, *attach_options)
+        with cluster.start_kobalt(*arguments) as attach:
+            check_command_waits(attach)
+            assert detach.poll() is None
+            cluster.resume_processes(names[0])
+            assert (detach.wait(TIMEOUT_SECONDS), attach.wait(TIMEOUT_SECONDS)) == (0, 0)
+    cluster.resume_processes("gateway-1", names[1])
+    with pytest.raises(nbd.Error):
+        write_range(handle, 0, NEW_BLOCK)
+
+
+def test_volume_of_a_machine_that_is_off_is_attached_without_a_fenced_quorum(cluster):
+    _, names = pause_holder_with_two_replicas(cluster)
+    cluster.kill_processes("gateway-1")
+    cluster.run_kobalt(*FORCED_DETACH, "--machine-is-off")
+    uri = cluster.attach_volume("disk", *SECOND_GATEWAY)
+    cluster.resume_processes(*names)
+    assert read_range(connect_nbd(uri), 0, BLOCK_BYTES) == OLD_BLOCK
