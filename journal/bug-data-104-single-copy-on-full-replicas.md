@@ -22,20 +22,17 @@ An overwrite needs no space and keeps its data, so the older block was zeros, or
 **Wrong guess.** The stall seemed to prove that a full cluster cannot both serve and keep two copies. But a holder verified a copy only for a whole
 volume, which needs the disk's record to cover the earlier holders, and the scenario's attach was too recent for that. For its own writes, a holder needs no record.
 
-## What no fix can remove
+## A proof that was wrong
 
-DATA-133 is the same state without a crash of A, while C is down or lost. Compare two runs, in both of which A is full, and the client has crashed.
+DATA-133 is the same state without a crash of A, while C is down or lost. Release 0.3.0 left it open with this argument. In both of these runs A is full, and
+the client has crashed.
 
 1. B and C acknowledged the write, and then C stopped.
 2. C stopped, and then the write reached B alone.
 
-A, B, the monitors and the next client have the same state in both runs, so they act alike. In the first run only one server has failed, so a read must
-be served (promise 30, and [HANG-4](bug-hang-4-full-replica.md)), and it must return the write. So it returns the write in the second run too. No later read
-may return the older block. The cluster may have no other disk with room: guests' data is incompressible, and A can have missed more of it than any reserve holds.
-So B has the only copy, and its loss leaves no right answer. The one alternative is to refuse the reads of the first run, which is HANG-4.
-
-HANG-150 has the same two runs, with A in the place of C. There the first needs a disk that has lost a flushed write, for which
-[waiting is the rule](bug-data-40-damaged-last-commit.md).
+A and B cannot tell them apart, the first must serve the write, so the second serves it with one copy. Both premises fail. A read may wait, as it does
+in HANG-150. And the runs are equal only because nobody told A of the acknowledgement. The claim above that the older block was zeros is false too: A may have
+missed it. [DATA-133](bug-data-133-write-sealed-with-one-copy.md) has the fix.
 
 **Tests.** `test_stray_write_on_full_replicas.py`, `damage_stray_write_beside_full_replica` and `damage_stray_write_beside_two_full_replicas` with the mutation
-`r10_omit_only_copy`, and two expected failures in `test_space_bugs.py`.
+`r10_omit_only_copy`, and an expected failure in `test_space_bugs.py`.

@@ -24,6 +24,6 @@ first cluster: the servers fence them.
 
 **Cost.** A gateway that has used the first cluster attaches nothing of the second until it restarts. The error says so.
 
-**Limit.** A client of release 0.2.0 sends no founding, and neither does any client until the upgrade is finalized.
+**Limit.** A client of release 0.2.0 sends no founding, and neither does any client until the upgrade is finalized. [DATA-237](bug-data-237-second-cluster-shared-disks-clocks.md) refuses those requests.
 
 **Tests.** `history_scenarios.cc`, with the mutations `founding_*` and `r14_take_map_of_any_founding`.

@@ -20,5 +20,7 @@ The simulator found three more faults in that fix:
 **Cost.** In that last case the write may have been acknowledged, so a read must return it. If it was only interrupted, it is sealed with one copy until a
 second replica has room, and the loss of that copy makes the block unreadable until it is written again.
 
+[DATA-133](bug-data-133-write-sealed-with-one-copy.md) has since replaced that case with the client's report of an acknowledgement.
+
 **Tests.** `FullDiskStoresVersionsForASealAndKeepsRoomForOverwrites`, and `with_one_replica_full_and_one_down` in `test_capacity.py`.
 [HANG-18](bug-hang-18-overwrites-during-fold.md) has what still fails on a full cluster.

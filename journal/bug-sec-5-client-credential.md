@@ -32,4 +32,4 @@ that is attached twice between two heartbeats waits for the next one: up to 0.21
   That follows from the code and was not run. It is a worse harm than the bug, whose attacker can already overwrite any volume.
 - A snapshot that a monitor of 0.1.0 created may be unprotected until its volume's next attach or snapshot.
 - By the code, a holder can seal a replica that has missed writes, which then outranks the others, in snapshots too.
-  That was not reproduced. Preventing it needs the servers to verify a seal's quorum.
+  That is [SEC-37](bug-sec-37-seal-of-stale-replica.md), which is fixed for restricted gateways.

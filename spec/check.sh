@@ -38,8 +38,10 @@ if (($# == 6)); then
 elif (($# == 0)); then
   install_packages model
   spec/check_loss_acceptance.sh
-  spec/check_awaited_members.sh
-  spec/check_undecided_write.sh
+  for model in awaited_members undecided_write omitted_data seal_verification forced_detach \
+    trusted_flushes target_write; do
+    spec/check_model.sh "$model"
+  done
   spec/check_key_destruction.sh
   spec/check_backup_collection.sh
   spec/check_hidden_origins.sh

@@ -132,6 +132,11 @@ Result<void> ClusterView::admit_process(const proto::ClientHeader& header) {
   });
 }
 
+bool ClusterView::may_write_volume(const Caller& caller, VolumeId volume_id) const {
+  return caller.role != PeerRole::kGateway ||
+         get_grants().find_writable_layer(caller.credential_id, volume_id).has_value();
+}
+
 Result<void> ClusterView::check_fence(VolumeId volume_id, Generation exclusive_generation) const {
   if (is_deleted(volume_id) ||
       generations_.get_exclusive_generation(volume_id) > exclusive_generation) {

@@ -10,6 +10,7 @@
 
 #include "io/event_loop.h"
 #include "placement/map_history.h"
+#include "protocol/caller.h"
 #include "protocol/messages/generation_table.h"
 #include "protocol/messages/server.pb.h"
 #include "protocol/messages/version_codec.h"
@@ -114,6 +115,8 @@ class ClusterView {
   [[nodiscard]] Result<void> check_fence(VolumeId volume_id, Generation exclusive_generation) const;
   /// Fails with kFenced if `layers` were those of a snapshot that has been deleted.
   [[nodiscard]] Result<void> admit_snapshot_read(VolumeId volume_id, const LayerSet& layers) const;
+
+  [[nodiscard]] bool may_write_volume(const Caller& caller, VolumeId volume_id) const;
 
  private:
   Result<void> apply_generations(const proto::ServerUpdate& update);

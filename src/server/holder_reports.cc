@@ -9,10 +9,7 @@ void HolderReports::record_report(const ClusterView& view, const Caller& caller,
                                   const proto::ReportDiskPositionsRequest& request) {
   for (const auto& held : request.held_volumes()) {
     const VolumeId volume_id = held.volume_id();
-    const bool is_authorized =
-        caller.role != PeerRole::kGateway ||
-        view.get_grants().find_writable_layer(caller.credential_id, volume_id).has_value();
-    if (is_authorized && held.generation() != 0 &&
+    if (view.may_write_volume(caller, volume_id) && held.generation() != 0 &&
         held.generation() == view.get_issued_generation(volume_id)) {
       first_holders_.try_emplace(volume_id,
                                  Holder{view.get_volume_revision(volume_id), held.generation()});

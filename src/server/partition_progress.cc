@@ -25,6 +25,9 @@ bool satisfies_recovery(RecoveryState recovery, MergeOutcome outcome) {
   }
   const bool may_skip =
       recovery != RecoveryState::kUnverified || is_mutated("r10_unverified_skips");
+  if (outcome == MergeOutcome::kSourceDelayed) {
+    return may_skip && (recovery != RecoveryState::kTrusted || is_mutated("r10_trusted_skips"));
+  }
   return is_merged(outcome) || outcome == MergeOutcome::kSourceLost ||
          (may_skip && outcome == MergeOutcome::kSourceUnusable);
 }

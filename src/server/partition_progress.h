@@ -12,6 +12,8 @@ enum class RecoveryState : std::uint8_t {
   kNone,
   /// The server restarted without a clean stop, and the disk passed the rollback check.
   kDiskPassed,
+  /// Stands for kUnverified with `trust_flushes`: the copy awaits only the members that answer.
+  kTrusted,
   /// Like kDiskPassed, but the copy may lack a write that it has acknowledged.
   kUnverified,
   /// The copy was lost with its disk.
@@ -27,8 +29,11 @@ enum class MergeOutcome : std::uint8_t {
   /// The member may lack an acknowledged write, and waits for the other members.
   kMergedFromAwaiting,
   /// The member may hold a write that it cannot supply now: it is unreachable, it lacks its copy,
-  /// it holds a needed block only as unknown, or it holds more than the own disk has room for.
+  /// or it holds a needed block only as unknown.
   kSourceUnusable,
+  /// The member is connected, but its replies time out, or it holds more than the own disk has room
+  /// for.
+  kSourceDelayed,
   /// An operator has given up the member or its disk.
   kSourceLost,
   /// Any other error.

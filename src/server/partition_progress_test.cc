@@ -22,6 +22,15 @@ bool run_merge(PartitionProgress& progress, std::size_t member_index, MergeOutco
   return progress.finish_merge(member_index, outcome);
 }
 
+TEST(PartitionProgressTest, TrustedDiskSkipsUnreachableMemberButAwaitsDelayedOne) {
+  PartitionProgress progress = create_progress(RecoveryState::kTrusted, kStableRow, 1);
+  progress.skip_member(2, MergeOutcome::kSourceUnusable);
+  run_merge(progress, 1, MergeOutcome::kSourceDelayed);
+  EXPECT_EQ(progress.get_recovery(), RecoveryState::kTrusted);
+  run_merge(progress, 1, MergeOutcome::kMergedFromVoter);
+  EXPECT_EQ(progress.get_recovery(), RecoveryState::kNone);
+}
+
 TEST(PartitionProgressTest, PassedDiskFinishesWithoutUnreachableMember) {
   PartitionProgress progress = create_progress(RecoveryState::kDiskPassed, kStableRow, 1);
   run_merge(progress, 1, MergeOutcome::kMergedFromRecovering);

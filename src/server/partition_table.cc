@@ -20,11 +20,12 @@ bool is_recovering(const PartitionProgress& progress) {
 }  // namespace
 
 PartitionTable::PartitionTable(ServerId server_id, const ClusterView& view,
-                               DiskAssignment& assignment)
+                               DiskAssignment& assignment, bool trusts_flushes)
     : server_id_(server_id),
       view_(view),
       assignment_(assignment),
       row_store_(server_id, view, assignment, [this] { invalidate_report(); }),
+      trusts_flushes_(trusts_flushes),
       is_member_(view.get_map().rows.size()),
       is_held_(view.get_map().rows.size()),
       copy_revisions_(view.get_map().rows.size()),
@@ -136,8 +137,9 @@ void PartitionTable::reset_progress(PartitionId partition_id, RecoveryState reco
   const Disk* disk = assignment_.find_disk(partition_id);
   const bool is_failed =
       disk == nullptr || !disk->is_serving() || assignment_.is_failed(partition_id);
-  if (!is_failed && assignment_.is_unverified(partition_id)) {
-    recovery = RecoveryState::kUnverified;
+  if (!is_failed && assignment_.is_unverified(partition_id) &&
+      (view_.is_enabled(Feature::kAwaitedMembers) || !is_mutated("r10_verify_only_if_finalized"))) {
+    recovery = trusts_flushes_ ? RecoveryState::kTrusted : RecoveryState::kUnverified;
   }
   progress_[partition_id] = PartitionProgress(is_failed ? RecoveryState::kDiskFailed : recovery);
   recovering_count_ += is_recovering(progress_[partition_id]) ? 1 : 0;
@@ -246,7 +248,7 @@ void PartitionTable::add_to_report(PartitionId partition_id, proto::PartitionRep
 void PartitionTable::account_change(PartitionId partition_id, const PartitionProgress& previous) {
   const PartitionProgress& current = progress_[partition_id];
   if (current.get_recovery() != previous.get_recovery()) {
-    if (previous.get_recovery() >= RecoveryState::kUnverified &&
+    if (previous.get_recovery() >= RecoveryState::kTrusted &&
         assignment_.is_writable(partition_id)) {
       assignment_.clear_failure(partition_id);
     }

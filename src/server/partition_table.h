@@ -23,7 +23,8 @@ struct RowChange {
 /// The partitions of which a server is a member, and the state of each.
 class PartitionTable {
  public:
-  PartitionTable(ServerId server_id, const ClusterView& view, DiskAssignment& assignment);
+  PartitionTable(ServerId server_id, const ClusterView& view, DiskAssignment& assignment,
+                 bool trusts_flushes);
 
   /// Follows the view's current map and the assignment's disks, and returns the server's partitions
   /// whose row or copy changed. Partitions that it joins start with `recovery`, unless their disk
@@ -153,6 +154,7 @@ class PartitionTable {
   const ClusterView& view_;
   DiskAssignment& assignment_;
   RowStore row_store_;
+  bool trusts_flushes_;
   Epoch followed_epoch_ = 0;
   std::uint32_t changed_row_count_ = 0;
   std::vector<PartitionId> partitions_;

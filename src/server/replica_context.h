@@ -6,6 +6,7 @@
 #include "server/disk/position_tag.h"
 #include "server/holder_reports.h"
 #include "server/partition_table.h"
+#include "server/repair/acknowledged_writes.h"
 #include "server/repair/background_scheduler.h"
 #include "server/repair/mismatch_tally.h"
 #include "server/repair/peer_pool.h"
@@ -37,6 +38,7 @@ struct ReplicaContext {
   /// Set when the process is about to exit.
   bool is_stopping = false;
   HolderReports holder_reports{};
+  AcknowledgedWrites acknowledged_writes{};
 
   [[nodiscard]] PartitionId locate_chunk(const ChunkKey& key) const {
     return view.get_map().locate_chunk(key.volume_id, key.chunk_index);
@@ -52,9 +54,10 @@ struct ReplicaContext {
   [[nodiscard]] RecoveryState get_volume_recovery(PartitionId partition_id,
                                                   VolumeId volume_id) const {
     const RecoveryState recovery = partitions.get_recovery(partition_id);
-    const bool is_verified = recovery == RecoveryState::kUnverified &&
-                             holder_reports.is_volume_verified(
-                                 partitions.get_disk(partition_id).get_record(), volume_id);
+    const bool is_verified =
+        (recovery == RecoveryState::kUnverified || recovery == RecoveryState::kTrusted) &&
+        holder_reports.is_volume_verified(partitions.get_disk(partition_id).get_record(),
+                                          volume_id);
     return is_verified ? RecoveryState::kDiskPassed : recovery;
   }
   /// Whether the server may have lost a write to the chunk with the last commits of its disk.

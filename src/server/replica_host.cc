@@ -15,7 +15,8 @@ ReplicaHost::ReplicaHost(const Environment& environment, const RegisteredIncarna
       registrar_(environment.registrar),
       assignment_(environment.rpc.loop, environment.view.get_map().rows.size(),
                   [this] { follow_map(); }),
-      partitions_(environment.options.server_id, environment.view, assignment_),
+      partitions_(environment.options.server_id, environment.view, assignment_,
+                  environment.options.trusts_flushes),
       peers_(environment.rpc, environment.options.server_id, environment.view,
              environment.counters),
       background_(environment.rpc.loop, environment.options.is_pacing_enabled,
@@ -105,6 +106,7 @@ void ReplicaHost::add_suspect_peers(proto::LinkReport& report) const {
 
 void ReplicaHost::register_control_methods() {
   rpc_server_.register_method(kHintRepair, [this](const auto& request, Responder responder) {
+    context_.acknowledged_writes.record_hint(context_.view, responder.get_caller(), request);
     services_.get_scheduler().handle_hint(
         {request.partition_ids().data(), static_cast<std::size_t>(request.partition_ids_size())});
     responder.send_reply(proto::Empty());

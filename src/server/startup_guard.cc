@@ -91,7 +91,9 @@ void StartupGuard::query_monitors(Duration timeout) {
 
 void StartupGuard::handle_error(const Error& error) {
   if (error.code == ErrorCode::kStaleMonitors) {
-    // Their recovery needs the archives on the disks.
+    // Their recovery needs the archives on the disks. They cannot tell which machine has used
+    // those.
+    disks_.take_over_disks();
     callback_({});
   } else if (!std::exchange(has_inspected_paths_, true)) {
     disks_.inspect_paths(lifetime_.guard([this, error](const Result<void>& valid) {

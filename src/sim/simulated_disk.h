@@ -69,6 +69,10 @@ struct DiskCounters {
   std::uint64_t lost_write_count = 0;
   std::uint64_t flipped_bit_count = 0;
   std::uint64_t restoration_count = 0;
+
+  [[nodiscard]] std::uint64_t count_silent_faults() const {
+    return lost_write_count + flipped_bit_count + restoration_count;
+  }
 };
 
 /// A sparse disk with a volatile write cache. Its contents outlive the processes that open it.

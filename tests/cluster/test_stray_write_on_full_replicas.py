@@ -90,6 +90,26 @@ def test_write_with_one_copy_destroys_no_block(start_cluster, is_damaged):
     assert blocks <= {NEW_BLOCK, bytes(BLOCK_BYTES)}
 
 
+def test_stray_write_beside_a_full_and_an_absent_replica_waits_and_loses_no_block(start_cluster):
+    """DATA-133. The chunk's other blocks are readable meanwhile."""
+    cluster, uri = store_stray_write(start_cluster)
+    cluster.try_start_processes("server-1", "server-4", "gateway-1", "--timeout=2s")
+    handle = wait_for_export(uri)
+    assert read_range(handle, 0, BLOCK_BYTES) == bytes(BLOCK_BYTES)
+    data = bytearray(len(STRAY_DATA))
+    cookie = handle.aio_pread(data, BLOCK_BYTES)
+    assert not is_completed(handle, cookie, 2 * STALL_SECONDS)
+    assert read_range(connect_nbd(uri), 0, BLOCK_BYTES) == bytes(BLOCK_BYTES)
+
+    corrupt_block(cluster, ["server-4"], NEW_BLOCK)
+    cluster.try_start_processes("server-2", "--timeout=2s")
+    assert is_completed(handle, cookie, TIMEOUT_SECONDS)
+    for contents in (data, read_range(handle, BLOCK_BYTES, len(STRAY_DATA))):
+        starts = range(0, len(contents), BLOCK_BYTES)
+        blocks = {bytes(contents[start : start + BLOCK_BYTES]) for start in starts}
+        assert blocks <= {NEW_BLOCK, bytes(BLOCK_BYTES)}
+
+
 def test_failed_write_hides_no_lost_write_of_an_earlier_holder(start_cluster):
     """DATA-160. Server 1 misses the first write, server 4 loses it, and server 5 overwrites it."""
     cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=16)

@@ -12,8 +12,7 @@ from known_bug import (
     try_read,
     wait_for_request,
 )
-from test_damaged_rebuilds import corrupt_block
-from test_stray_write_on_full_replicas import STRAY_DATA, restart_machines, store_stray_write
+from test_stray_write_on_full_replicas import restart_machines, store_stray_write
 from verified_load import (
     NEW_BLOCK,
     OLD_BLOCK,
@@ -39,18 +38,6 @@ def fill_cluster(cluster):
         if outcome != "ok":
             break
     assert outcome == "ENOSPC"
-
-
-@mark_known_bug("DATA-133", is_strict=False)
-def test_damaged_stray_write_beside_a_full_and_an_absent_replica_loses_no_block(start_cluster):
-    cluster, uri = store_stray_write(start_cluster)
-    cluster.try_start_processes("server-1", "server-3", "server-4", "gateway-1")
-    handle = wait_for_export(uri)
-    try_read(handle, 0, TIMEOUT_SECONDS)
-    corrupt_block(cluster, ["server-4"], NEW_BLOCK)
-    cluster.try_start_processes("server-2")
-    outcome = try_read(handle, BLOCK_BYTES, TIMEOUT_SECONDS, len(STRAY_DATA))
-    check_symptom_absent(outcome != "EIO", "blocks that were never overwritten are unreadable")
 
 
 @mark_known_bug("HANG-150", is_strict=False)

@@ -27,11 +27,11 @@ Result<std::vector<std::vector<ChunkSummary>>> DiskInspector::list_chunks() {
       scheduler_, [&](auto callback) { store_->list_chunks(partition_ids, callback); });
 }
 
-Result<ChunkFragment> DiskInspector::read_chunk(const ChunkKey& key) {
+Result<ChunkFragment> DiskInspector::read_chunk(const ChunkKey& key, ReadMode mode) {
   return run_until_result<ChunkFragment>(scheduler_, [&](auto callback) {
     LayerSet all_layers;
     all_layers.add_range({0, std::numeric_limits<LayerId>::max()});
-    store_->read_fragment(key, all_layers, kWholeChunk, ReadMode::kWithData, callback);
+    store_->read_fragment(key, all_layers, kWholeChunk, mode, callback);
   });
 }
 

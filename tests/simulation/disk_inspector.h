@@ -24,7 +24,7 @@ class DiskInspector {
 
   /// Returns the chunks of each partition.
   Result<std::vector<std::vector<ChunkSummary>>> list_chunks();
-  Result<ChunkFragment> read_chunk(const ChunkKey& key);
+  Result<ChunkFragment> read_chunk(const ChunkKey& key, ReadMode mode = ReadMode::kWithData);
 
  private:
   std::uint32_t partition_count_;

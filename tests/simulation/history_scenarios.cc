@@ -1,6 +1,8 @@
 // Scenarios in which processes of two histories meet: those from before and after a recovery
 // (DATA-105), or those of a cluster and of a second one in its erased etcd (HANG-127).
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "protocol/messages/commit_methods.h"
@@ -172,6 +174,24 @@ void read_from_second_cluster(Scheduler& scheduler) {
   });
 }
 
+/// A client of a first cluster whose upgrade is not finalized sends no founding id.
+void query_second_cluster_without_founding_id(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_history_parameters(scheduler, kReplicaCount));
+  const ServerNode& server = *found_second_cluster(simulation, 1).second.front();
+  proto::GetChunkDigestsRequest request;
+  request.add_chunk_indexes(0);
+  proto::ClientHeader& header = *request.mutable_header();
+  header.set_epoch(get_epoch(server));
+  header.set_volume_id(get_first_volume(simulation).volume_id);
+  header.set_generation(1);
+  header.set_server_id(server.get_server_id());
+  const auto channel = simulation.cluster.get_operator().open_channel(server.get_address());
+  const auto reply = run_until_result<proto::GetChunkDigestsReply>(
+      scheduler, [&](auto done) { channel->call_method(kGetChunkDigests, request, 5s, done); });
+  require_condition(!reply && absl::StrContains(reply.error().message, "founding_id=0"),
+                    "the second cluster refuses the request");
+}
+
 /// Requires that no write of `client` succeeds. A fenced gateway fails them, and another waits.
 void require_no_write(Simulation& simulation, const ReconnectingClient& client) {
   for (Duration elapsed{}; elapsed < kResumptionTimeout; elapsed += 500ms) {
@@ -277,6 +297,7 @@ void write_in_epoch_before_recovery(Scheduler& scheduler) {
 
 std::vector<Scenario> list_history_scenarios() {
   return {{"serve_beside_second_cluster", serve_beside_second_cluster},
+          {"query_second_cluster_without_founding_id", query_second_cluster_without_founding_id},
           {"read_from_second_cluster", read_from_second_cluster},
           {"write_deleted_volume_of_second_cluster", write_deleted_volume_of_second_cluster},
           {"attach_with_map_of_second_cluster", attach_with_map_of_second_cluster},

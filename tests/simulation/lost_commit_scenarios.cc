@@ -6,12 +6,14 @@
 #include <set>
 
 #include "protocol/messages/forwarding_methods.h"
+#include "protocol/messages/repair_methods.h"
 #include "simulation/dead_server_operator.h"
 #include "simulation/disk_damage.h"
 #include "simulation/disk_inspector.h"
 #include "simulation/disk_steps.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
+#include "simulation/upgrade_schedule.h"
 
 namespace kobalt {
 namespace {
@@ -315,6 +317,45 @@ void await_last_holder(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// Every process runs the present release, on a cluster with the formats of release 0.2.0.
+void await_server_before_finalization(Scheduler& scheduler) {
+  Parameters parameters = generate_waiting_parameters(scheduler, CommitLoss::kWholeCommits);
+  parameters.initial_release = ClusterVersion::kVersion2;
+  parameters.monitor.finalization_delay = 24h;
+  Simulation simulation(scheduler, parameters);
+  const auto upgrade_node = [](Node& node) { switch_release(node, kCurrentVersion); };
+  std::ranges::for_each(simulation.cluster.get_monitors(), upgrade_node);
+  std::ranges::for_each(simulation.cluster.get_servers(), upgrade_node);
+  simulation.cluster.wait_until_healthy();
+  const auto [damaged, holder, stale] =
+      lose_acknowledged_write(simulation, CommitLoss::kWholeCommits);
+  restart_without(simulation, *holder, *damaged);
+  // No client reads, so only the VoteChecker can notice a copy that votes too early.
+  scheduler.run_for(20s);
+  move_attachment(simulation);
+  enqueue_block_operation(simulation, OperationKind::kRead);
+  require_stall(simulation, 10s);
+  simulation.require_convergence();
+}
+
+/// `trust_flushes` lets a copy vote without an unreachable member, but not without a slow one.
+void await_slow_holder_with_trusted_flushes(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_lost_commit_parameters(scheduler, kReplicaCount + 2));
+  const auto [damaged, holder, stale] =
+      lose_acknowledged_write(simulation, CommitLoss::kWholeCommits);
+  slow_down_disks(simulation, *holder, 20s);
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
+  simulation.environment.network.unblock_all_links();
+  for (ServerNode* server : {damaged, stale}) {
+    simulation.environment.network.reset_connections(server->get_host());
+    server->start_process();
+  }
+  move_attachment(simulation);
+  enqueue_block_operation(simulation, OperationKind::kRead);
+  scheduler.run_for(30s);
+  simulation.require_convergence();
+}
+
 /// Requires that a read of the lost write waits until an operator has followed a finding of `kind`.
 void require_wait_for_operator(Simulation& simulation, std::string_view kind) {
   const Duration rebuild_delay = simulation.environment.parameters.monitor.rebuild_delay;
@@ -411,6 +452,31 @@ void damage_stray_write_beside_power_cut(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// The same write reaches only the target of a move. It cannot have been acknowledged, so the chunk
+/// needs no operator.
+void damage_stray_write_on_target(Scheduler& scheduler) {
+  Simulation simulation(scheduler,
+                        generate_waiting_parameters(scheduler, CommitLoss::kWholeCommits));
+  const auto replicas = write_to_every_replica(simulation);
+  lose_requests(simulation.cluster.get_servers(), kGetPartitionDigests.id);
+  simulation.cluster.request_membership(replicas[0]->get_server_id(), proto::MEMBERSHIP_DRAINING);
+  simulation.cluster.wait_until("the partition moves",
+                                [&] { return simulation.cluster.fetch_map().rows[0].is_moving(); });
+  ServerNode& target =
+      simulation.cluster.get_server(simulation.cluster.fetch_map().rows[0].get_members().back());
+  simulation.workload.cover_volumes(OperationKind::kRead);
+  std::ranges::for_each(replicas, &Node::lose_power);
+  enqueue_block_operation(simulation, OperationKind::kWrite);
+  scheduler.run_for(2s);
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
+  target.crash_process();
+  damage_guest_data(simulation, target);
+  simulation.remove_faults();
+  move_attachment(simulation);
+  simulation.workload.cover_volumes(OperationKind::kRead);
+  simulation.require_convergence();
+}
+
 /// The servers are in the same state, but the write was acknowledged. The old block must not be
 /// read. An overwrite ends the wait, and so does an operator, also if no client seals the chunk.
 template <CommitLoss kLoss, bool kIsGivenUp = false>
@@ -437,9 +503,9 @@ void damage_last_copy_of_lost_write(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
-/// A write reaches one replica, and the disks fill. Another replica loses power. It must not store
-/// the write as unknown, or damage to its only copy would destroy the older block.
-template <bool kIsThirdReplicaDown>
+/// A write reaches one replica, and the disks fill. Another replica restarts. It must not store the
+/// write as unknown, or damage to its only copy would destroy the older block.
+template <bool kIsThirdReplicaDown, bool kHasPowerCut = true>
 void damage_stray_write_beside_full_replica(Scheduler& scheduler) {
   Parameters parameters = generate_waiting_parameters(scheduler, CommitLoss::kWholeCommits);
   use_smallest_disks(parameters, kReplicaCount);
@@ -460,7 +526,7 @@ void damage_stray_write_beside_full_replica(Scheduler& scheduler) {
   simulation.workload.remove_faults();
   Workload::VolumeSlot& filler = fill_disks(simulation, 1.05);
   std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
-  restarted->lose_power();
+  kHasPowerCut ? restarted->lose_power() : restarted->crash_process();
   simulation.remove_faults();
   if (kIsThirdReplicaDown) {
     third->crash_process();
@@ -531,6 +597,7 @@ std::vector<Scenario> list_lost_commit_scenarios() {
       {"await_wiped_holder_of_lost_commit", await_wiped_holder<CommitLoss::kWholeCommits>},
       {"await_refilling_holder", await_refilling_holder},
       {"damage_stray_write_beside_power_cut", damage_stray_write_beside_power_cut},
+      {"damage_stray_write_on_target", damage_stray_write_on_target},
       {"damage_last_copy_of_dropped_write", damage_last_copy_of_lost_write<CommitLoss::kData>},
       {"damage_last_copy_of_lost_commit",
        damage_last_copy_of_lost_write<CommitLoss::kWholeCommits>},
@@ -541,6 +608,10 @@ std::vector<Scenario> list_lost_commit_scenarios() {
       {"damage_stray_write_beside_full_replica", damage_stray_write_beside_full_replica<true>},
       {"damage_stray_write_beside_two_full_replicas",
        damage_stray_write_beside_full_replica<false>},
+      {"damage_stray_write_beside_absent_replica",
+       damage_stray_write_beside_full_replica<true, false>},
+      {"await_server_before_finalization", await_server_before_finalization},
+      {"await_slow_holder_with_trusted_flushes", await_slow_holder_with_trusted_flushes},
       {"verify_volume_through_its_holder", verify_volume_through_its_holder},
       {"give_up_server_after_power_cut", give_up_server_after_power_cut},
       {"lose_last_commit_of_replicated_write", lose_last_commit_of_replicated_write},

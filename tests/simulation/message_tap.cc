@@ -115,6 +115,9 @@ Result<std::unique_ptr<Listener>> MessageTap::listen(const std::string& address,
 
 MessageTap::Request MessageTap::observe_request(MethodId method_id, const Message& message) {
   observer_(method_id, false);
+  if (request_observer_) {
+    request_observer_(method_id, message);
+  }
   if (method_id == kGetPartitionDigests.id) {
     proto::GetPartitionDigestsRequest request;
     KOBALT_CHECK(request.ParseFromString(std::string(to_string_view(message.metadata))));

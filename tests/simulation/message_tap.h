@@ -22,11 +22,18 @@ class MessageTap final : public Network {
   /// Runs before the process handles a request, and when it queues a successful reply.
   using Observer = std::function<void(MethodId method_id, bool is_reply)>;
 
+  using RequestObserver = std::function<void(MethodId method_id, const Message& message)>;
+
   /// Returns true to lose a request, which resets its connection.
   using Filter = std::function<bool(MethodId method_id)>;
 
-  MessageTap(Network& network, Observer observer, Filter filter)
-      : network_(network), observer_(std::move(observer)), filter_(std::move(filter)) {}
+  /// `request_observer` outlives the tap, and may be empty.
+  MessageTap(Network& network, Observer observer, const RequestObserver& request_observer,
+             Filter filter)
+      : network_(network),
+        observer_(std::move(observer)),
+        request_observer_(request_observer),
+        filter_(std::move(filter)) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptHandler handler) override;
@@ -51,6 +58,7 @@ class MessageTap final : public Network {
 
   Network& network_;
   Observer observer_;
+  const RequestObserver& request_observer_;
   Filter filter_;
   Epoch served_epoch_ = 0;
   absl::flat_hash_map<VolumeId, Generation> served_generations_;

@@ -308,6 +308,7 @@ std::vector<Scenario> list_migration_scenarios() {
           {"share_limited_volume", share_limited_volume},
           {"hand_over_between_restricted_gateways", hand_over_between_restricted_gateways},
           {"flatten_clone_during_origin_reads", flatten_clone_during_origin_reads},
+          {"seal_stale_replica_under_snapshot", seal_stale_replica_under_snapshot},
           {"lose_clone_during_origin_reads", lose_clone_during_origin_reads},
           {"lose_migration_destination", lose_migration_destination},
           {"isolate_migration_source", isolate_migration_source},

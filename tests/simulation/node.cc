@@ -27,6 +27,7 @@ void Node::start_process() {
     return;
   }
   spdlog::info("{} starts", host_);
+  ++start_count_;
   record_disruption();
   environment_.network.set_host_powered_off(host_, false);
   process_ =
@@ -35,7 +36,8 @@ void Node::start_process() {
   process_->loop.set_clock_drift(max_drift *
                                  environment_.scheduler.get_random().choose_value({-1, 0, 1}));
   tap_ = std::make_unique<MessageTap>(
-      *process_->network, std::bind_front(&Node::report_message, this), [this](MethodId method_id) {
+      *process_->network, std::bind_front(&Node::report_message, this),
+      environment_.request_observer, [this](MethodId method_id) {
         const auto entry = loss_probabilities_.find(method_id);
         return entry != loss_probabilities_.end() &&
                environment_.scheduler.get_random().generate_bool(entry->second);

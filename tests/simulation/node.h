@@ -28,6 +28,8 @@ struct Environment {
   std::vector<std::string> monitor_addresses;
   /// See MessageTap::Observer. It runs inside a process, so it may only schedule a fault.
   std::function<void(Node& node, MethodId method_id, bool is_reply)> message_observer;
+  /// Runs for each request that a process receives, and must not affect the run.
+  MessageTap::RequestObserver request_observer;
   /// Tells the processes that start from now on who their callers are. May be null.
   std::unique_ptr<Authenticator> authenticator;
 };
@@ -45,6 +47,8 @@ class Node {
   [[nodiscard]] std::string get_address() const { return host_ + ":7000"; }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] bool is_retired() const { return is_retired_; }
+
+  [[nodiscard]] std::uint64_t get_start_count() const { return start_count_; }
 
   /// Returns the release of the running process, and of the next one.
   [[nodiscard]] ClusterVersion get_release() const { return release_; }
@@ -85,6 +89,7 @@ class Node {
   std::string host_;
   ClusterVersion release_;
   bool is_retired_ = false;
+  std::uint64_t start_count_ = 0;
   Duration disruption_time_{};
   absl::flat_hash_map<MethodId, double> loss_probabilities_;
   std::unique_ptr<SimulatedProcess> process_;

@@ -14,7 +14,8 @@ namespace kobalt {
 /// Sends the requests of the command line. No fault affects it.
 class OperatorNode final : public Node {
  public:
-  explicit OperatorNode(Environment& environment) : Node(environment, "operator") {
+  explicit OperatorNode(Environment& environment, std::string host = "operator")
+      : Node(environment, std::move(host)) {
     install_release(kCurrentVersion);
   }
   ~OperatorNode() override { crash_process(); }

@@ -2,6 +2,9 @@
 
 #include "protocol/gateway_id.h"
 #include "protocol/messages/access_methods.h"
+#include "protocol/messages/forwarding_methods.h"
+#include "protocol/messages/server_methods.h"
+#include "server/service/client_digest.h"
 #include "simulation/scenario_steps.h"
 
 namespace kobalt {
@@ -70,7 +73,7 @@ void restrict_clients(Simulation& simulation) {
   simulation.cluster.wait_until_healthy();
 }
 
-void permit_attach(Simulation& simulation, const std::string& name, const ClientNode& node,
+void permit_attach(Simulation& simulation, const std::string& name, const Node& node,
                    proto::AttachMode mode) {
   proto::GatewayAccessRequest request;
   request.set_name(name);
@@ -127,6 +130,58 @@ void flatten_clone_during_origin_reads(Scheduler& scheduler) {
                     "the clone is flattened");
   simulation.remove_faults();
   simulation.cluster.wait_until("the read has succeeded", [&] { return has_read_succeeded; });
+}
+
+void seal_stale_replica_under_snapshot(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, kReplicaCount));
+  restrict_clients(simulation);
+  const std::string name = get_first_volume(simulation).volume.get_name();
+  const auto [stale, absent, third] = shuffle_replicas(simulation);
+  for (const MethodId method_id : {kWriteBlocks, kRelayWrite, kAwaitWrite}) {
+    stale->set_loss_probability(method_id, 1);
+  }
+  lose_requests(simulation.cluster.get_servers(), kGetPartitionDigests.id);
+  const ClientNode& client = simulation.workload.get_clients().front();
+  std::unique_ptr<Volume> volume = attach_by_force(simulation, name, client);
+  const Buffer block = Buffer::copy_from(to_byte_span(std::string(kBlockBytes, 'a')));
+  KOBALT_CHECK(
+      run_until_result<void>(scheduler, [&](auto done) { volume->write_data(0, block, done); }));
+  KOBALT_CHECK(run_until_result<void>(scheduler, [&](auto done) { volume->detach_volume(done); }));
+  proto::SnapshotRequest snapshot;
+  snapshot.set_name(name + "@first");
+  simulation.cluster.get_operator().execute_request(kCreateSnapshot, snapshot);
+
+  OperatorNode forger(simulation.environment, "client-forger");
+  forger.start_process();
+  permit_attach(simulation, name, forger, proto::ATTACH_EXCLUSIVE);
+  proto::AttachVolumeRequest attach;
+  attach.set_name(name);
+  attach.set_holder(forger.get_host());
+  const proto::AttachVolumeReply attached = forger.execute_request(kAttachVolume, attach);
+  scheduler.run_for(2s);
+  proto::SealChunkRequest seal;
+  proto::ClientHeader& header = *seal.mutable_header();
+  header.set_epoch(stale->find_context()->view.get_epoch());
+  header.set_founding_id(attached.founding_id());
+  header.set_volume_id(attached.volume().volume_id());
+  header.set_generation(attached.volume().generation());
+  header.set_server_id(stale->get_server_id());
+  seal.set_sequence(1);
+  seal.set_expected_digest(get_empty_digest(stale->find_context()->view, header.volume_id()));
+  const std::unique_ptr<RpcChannel> channel = forger.open_channel(stale->get_address());
+  const auto sealed = run_until_result<proto::DiskPosition>(
+      scheduler, [&](auto done) { channel->call_method(kSealChunk, seal, 5s, done); });
+  require_condition(sealed || sealed.error().code == ErrorCode::kConflict, "the seal is admitted");
+  simulation.remove_faults();
+  simulation.cluster.run_scrub();
+
+  // A correct holder can still seal, which it must without the third replica.
+  absent->crash_process();
+  volume = attach_by_force(simulation, name, client);
+  const Result<Buffer> data = run_until_result<Buffer>(
+      scheduler, [&](auto done) { volume->read_data(0, kBlockBytes, done); });
+  require_condition(data && std::ranges::equal(data->get_span(), block.get_span()),
+                    "the block of the snapshot is unchanged");
 }
 
 }  // namespace kobalt

@@ -68,6 +68,21 @@ void ServerNode::set_disk_conditions(const DiskConditions& conditions) {
 
 void ServerNode::wipe_disks() { std::ranges::for_each(disks_, &SimulatedDisk::wipe_contents); }
 
+bool ServerNode::votes_for_chunk(const ChunkKey& key) const {
+  const ReplicaContext* context = find_context();
+  if (context == nullptr || context->is_stopping) {
+    return false;
+  }
+  const PartitionId partition_id = context->locate_chunk(key);
+  return context->partitions.is_member(partition_id) &&
+         context->partitions.get_chunk_recovery(partition_id, key) == RecoveryState::kNone;
+}
+
+const SimulatedDisk* ServerNode::find_undamaged_disk(const std::string& path) const {
+  const auto [disk, fault_count] = opened_disks_.at(path);
+  return disk->get_counters().count_silent_faults() == fault_count ? disk : nullptr;
+}
+
 std::string ServerNode::get_disk_path(std::size_t index) { return fmt::format("/disk-{}", index); }
 
 void ServerNode::set_disk_missing(std::size_t index, bool is_missing) {
@@ -110,6 +125,7 @@ void ServerNode::start_components(const RpcContext& context) {
     if (missing_disks_[index]) {
       return make_error(ErrorCode::kNotFound, "{} does not exist", path);
     }
+    opened_disks_[path] = {&disks_[index], disks_[index].get_counters().count_silent_faults()};
     return disks_[index].open_device(get_loop());
   };
   options.key_store = key_store_;

@@ -37,6 +37,11 @@ class ServerNode final : public Node {
     return is_running() ? server_->find_context() : nullptr;
   }
 
+  [[nodiscard]] bool votes_for_chunk(const ChunkKey& key) const;
+  /// Returns the disk at `path`, unless it was silently damaged since the process opened it. The
+  /// process may then have in memory what the disk lacks.
+  [[nodiscard]] const SimulatedDisk* find_undamaged_disk(const std::string& path) const;
+
   static std::string get_disk_path(std::size_t index);
   /// A missing disk cannot be opened, as if it had not appeared yet.
   void set_disk_missing(std::size_t index, bool is_missing);
@@ -71,6 +76,8 @@ class ServerNode final : public Node {
   /// By disk id. They last until the power is cut.
   std::map<std::uint64_t, std::shared_ptr<PositionFile>> position_files_;
   std::string saved_view_;
+  /// By path, the last disk that was opened, and its count of silent faults at that time.
+  std::map<std::string, std::pair<const SimulatedDisk*, std::uint64_t>> opened_disks_;
   /// By disk path.
   std::map<std::string, SimulatedRemoteLoop> disk_loops_;
   std::unique_ptr<Server> server_;

@@ -12,6 +12,7 @@
 #include "simulation/hypervisor_fleet.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/replica_comparison.h"
+#include "simulation/vote_checker.h"
 
 namespace kobalt {
 namespace {
@@ -55,9 +56,8 @@ bool is_merely_full(const proto::ClusterStatus& status) {
 
 bool has_had_disk_fault(Cluster& cluster, ServerId server_id) {
   const auto has_had_fault = [](const SimulatedDisk& disk) {
-    const DiskCounters& counters = disk.get_counters();
     return disk.get_disruption_time() > Duration::zero() ||
-           counters.lost_write_count + counters.flipped_bit_count + counters.restoration_count > 0;
+           disk.get_counters().count_silent_faults() > 0;
   };
   return std::ranges::any_of(cluster.get_servers(), [&](ServerNode& server) {
     return server.get_server_id() == server_id &&
@@ -91,13 +91,16 @@ Simulation::Simulation(Scheduler& simulation_scheduler, Parameters simulation_pa
       random(scheduler.get_random()),
       environment{scheduler, std::move(simulation_parameters)},
       cluster(environment),
-      workload(environment, cluster) {
+      workload(environment, cluster),
+      vote_checker(std::make_unique<VoteChecker>(environment, cluster, workload)) {
   cluster.wait_until_healthy();
   const WorkloadParameters& parameters = environment.parameters.workload;
   for (std::size_t index = 0; index < parameters.volume_count; ++index) {
     workload.create_volume(parameters);
   }
 }
+
+Simulation::~Simulation() = default;
 
 void Simulation::remove_faults() {
   spdlog::info("all faults end");

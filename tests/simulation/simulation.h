@@ -11,11 +11,13 @@
 namespace kobalt {
 
 class HypervisorFleet;
+class VoteChecker;
 
 /// A cluster with its workload.
 struct Simulation {
   /// Runs until the cluster is healthy and the volumes exist.
   Simulation(Scheduler& simulation_scheduler, Parameters simulation_parameters);
+  ~Simulation();
 
   /// Stops the load, and runs until every process has been started.
   void remove_faults();
@@ -30,6 +32,7 @@ struct Simulation {
   Environment environment;
   Cluster cluster;
   Workload workload;
+  std::unique_ptr<VoteChecker> vote_checker;
   /// Not empty once a random fault has wiped two servers at once, which can end the commit quorum.
   std::set<ServerId> wiped_server_ids;
   /// The machines that random faults have given a copy of a server's disks.

@@ -21,16 +21,6 @@ Duration compute_max_overloaded_time(const Parameters& parameters) {
   return kCheckInterval - kCheckInterval / (latency / OverloadMeter::kMaxUnloadedLatency);
 }
 
-bool votes_for_chunk(const ServerNode& server, const ChunkKey& key) {
-  const ReplicaContext* context = server.find_context();
-  if (context == nullptr || context->is_stopping) {
-    return false;
-  }
-  const PartitionId partition_id = context->locate_chunk(key);
-  return context->partitions.is_member(partition_id) &&
-         context->partitions.get_chunk_recovery(partition_id, key) == RecoveryState::kNone;
-}
-
 /// Returns whether the disk may refuse the merge before a seal or, with `needs_write`, a write.
 bool lacks_space(const ServerNode& server, const ChunkKey& key, bool needs_write) {
   constexpr std::uint64_t kWriteLimitPercent = 93;
@@ -244,7 +234,7 @@ bool StallChecker::is_usable(const ClientNode& client, const ChunkKey& key,
   bool has_newest_epoch = false;
   for (const ServerId server_id : server_ids) {
     ServerNode& server = cluster_.get_server(server_id);
-    if (!are_connected(client, server) || !votes_for_chunk(server, key) ||
+    if (!are_connected(client, server) || !server.votes_for_chunk(key) ||
         lacks_space(server, key, may_refuse_write_) ||
         !has_intact_disks(server, environment_.scheduler.get_time()) ||
         !std::ranges::all_of(server_ids, [&](ServerId peer_id) {

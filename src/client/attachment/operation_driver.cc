@@ -45,6 +45,9 @@ void OperationDriver::start_operation(Callback<Value>& callback, Arguments&&... 
 template <typename T>
 auto OperationDriver::destroy_operation(T& operation) {
   if constexpr (std::is_same_v<T, Write>) {
+    if (operation.machine.select_full_members().any()) {
+      report_acknowledged_write(operation.machine);
+    }
     send_hints(operation.machine.get_replica_set(),
                operation.machine.finish_write(loop_.get_time()));
   } else if constexpr (std::is_same_v<T, Reconciliation>) {
@@ -304,6 +307,20 @@ void OperationDriver::send_listing_request(Listing& listing, ServerId server_id)
         }
         perform_actions(*receiver, receiver->machine.handle_reply(
                                        server_id, reply ? &*reply : nullptr, loop_.get_time()));
+      });
+}
+
+void OperationDriver::report_acknowledged_write(const WriteMachine& machine) {
+  const Version version = machine.get_fragment().extents.front().version;
+  proto::AcknowledgedWrite write;
+  write.set_volume_id(attachment_.volume_id);
+  write.set_chunk_index(machine.get_chunk_index());
+  write.set_generation(version.generation);
+  write.set_sequence(version.sequence);
+  write.set_covers_lower_versions(machine.covers_lower_versions());
+  machine.get_replica_set().visit_members(
+      machine.select_full_members(), [&](std::size_t /*member_index*/, ServerId server_id) {
+        servers_.get_server(server_id).report_acknowledged_write(write);
       });
 }
 

@@ -168,6 +168,7 @@ class OperationDriver {
   void send_chunk_requests(T& operation, MemberMask members, const ReconcileMachine::Seal* seal);
   void send_merges(Reconciliation& reconciliation, MemberMask members);
   void send_listing_request(Listing& listing, ServerId server_id);
+  void report_acknowledged_write(const WriteMachine& machine);
   void send_hints(const ReplicaSet& replica_set, MemberMask members);
 
   void handle_reply(Read& read, RequestTag tag, Result<BlockReply>& reply);

@@ -38,6 +38,7 @@ ServerConnection::ServerConnection(const RpcContext& rpc_context, ClusterModel& 
       reply_timeout_(kReplyTimeoutMultiplier * cluster.get_tuning().request_timeout),
       probe_timer_(loop_),
       hint_timer_(loop_),
+      acknowledgement_timer_(loop_),
       busy_timer_(loop_) {}
 
 void ServerConnection::set_address(const std::string& address) {
@@ -253,6 +254,20 @@ void ServerConnection::schedule_probe() {
 void ServerConnection::hint_repair(PartitionId partition_id) {
   hints_.insert(partition_id);
   schedule_hints();
+}
+
+void ServerConnection::report_acknowledged_write(const proto::AcknowledgedWrite& write) {
+  *acknowledged_writes_.add_acknowledged_writes() = write;
+  if (!acknowledgement_timer_.is_pending()) {
+    acknowledgement_timer_.start({}, [this] { send_acknowledged_writes(); });
+  }
+}
+
+void ServerConnection::send_acknowledged_writes() {
+  const proto::HintRepairRequest request = std::exchange(acknowledged_writes_, {});
+  if (is_in_map()) {
+    call_method(kHintRepair, request, [](const Result<proto::Empty>& /*reply*/) {});
+  }
 }
 
 void ServerConnection::schedule_hints() {

@@ -15,6 +15,7 @@
 #include "protocol/messages/block_messages.h"
 #include "protocol/messages/common.pb.h"
 #include "protocol/messages/forwarding_methods.h"
+#include "protocol/messages/server.pb.h"
 #include "protocol/rpc/rpc_channel.h"
 
 namespace kobalt {
@@ -102,6 +103,8 @@ class ServerConnection {
 
   /// Tells the server, until it confirms, that it may have missed a write in the partition.
   void hint_repair(PartitionId partition_id);
+  /// Sends it once and without a delay, since the report is lost with this process.
+  void report_acknowledged_write(const proto::AcknowledgedWrite& write);
 
  private:
   struct Endpoint {
@@ -150,6 +153,7 @@ class ServerConnection {
   void schedule_probe();
   void schedule_hints();
   void send_hints();
+  void send_acknowledged_writes();
   [[nodiscard]] bool is_in_map() const;
 
   const RpcContext& rpc_context_;
@@ -169,6 +173,8 @@ class ServerConnection {
   absl::btree_set<PartitionId> hints_;
   bool is_hint_in_flight_ = false;
   Timer hint_timer_;
+  proto::HintRepairRequest acknowledged_writes_;
+  Timer acknowledgement_timer_;
 
   PerDirection<FairWindow<QueuedRequest>> windows_;
   /// The period in which the server has been refusing requests as busy.

@@ -462,6 +462,13 @@ ReadActions ReadMachine::complete_when_acknowledged(TimePoint now) {
         std::ranges::any_of(rewrites, is_outdated)) {
       return start_unless_blocked(now);
     }
+    // A full member would refuse a block that it lacks, and the abandoned write would end the
+    // rewrites of the whole chunk.
+    if (chunks_.reconciled.has_full_member(request_.chunk_index) &&
+        (quorum_.select_outdated(*result_).any() || quorum_.has_unknown_block())) {
+      state_ = State::kBlocked;
+      return {.outcome = Outcome::kNeedsReconciliation};
+    }
     return {.outcome = Outcome::kNeedsRewrite};
   }
   if (chunks_.pending_writes.has_unacknowledged_version(request_.chunk_index, *result_) &&

@@ -62,16 +62,14 @@ ReconcileActions ReconcileMachine::handle_reply(RequestTag tag, const Result<Dig
   }
   KOBALT_CHECK(tally_.get_pending()[tag.member_index]);
   tally_.record_digest(tag.member_index, reply ? std::optional(*reply) : std::nullopt);
-  // An absent member may return with a valid copy.
-  if (state_ == State::kMerging && get_error_code(reply) == ErrorCode::kCorrupted &&
-      !is_every_member_present_) {
-    chunks_.reconciled.record_blocked_merge(chunk_index_);
-  }
-  // With an absent member's digest, the full member's may have a quorum without a merge.
-  const bool is_permanent =
-      is_every_member_present_ && (get_error_code(reply) == ErrorCode::kNoSpace ||
-                                   get_error_code(reply) == ErrorCode::kCorrupted);
-  if (state_ == State::kMerging && is_permanent && ++failed_merge_count_ == kMaxFailedMergeCount) {
+  const bool lacks_space = get_error_code(reply) == ErrorCode::kNoSpace;
+  const bool is_merge_impossible =
+      state_ == State::kMerging && (lacks_space || get_error_code(reply) == ErrorCode::kCorrupted);
+  // An absent member may return with a valid copy. With its digest, a full member's may have a
+  // quorum without a merge.
+  if (is_merge_impossible && !is_every_member_present_) {
+    chunks_.reconciled.record_blocked_merge(chunk_index_, lacks_space);
+  } else if (is_merge_impossible && ++failed_merge_count_ == kMaxFailedMergeCount) {
     error_ = reply.error();
     return {.outcome = Outcome::kFailed};
   }

@@ -46,6 +46,18 @@ class WriteMachine {
   /// get a repair hint (rule R11).
   [[nodiscard]] MemberMask finish_write(TimePoint now);
 
+  /// Returns the members that have refused an acknowledged write for lack of space.
+  [[nodiscard]] MemberMask select_full_members() const {
+    const bool is_acknowledged = state_ == State::kDelayed || state_ == State::kCompleted;
+    return is_acknowledged ? quorum_.get_full() : MemberMask();
+  }
+  /// Whether a quorum has stored or outranked every lower version of the chunk.
+  [[nodiscard]] bool covers_lower_versions() const {
+    return chunks_.reconciled.is_reconciled(chunk_index_) &&
+           !chunks_.pending_writes.has_unacknowledged_write_before(chunk_index_,
+                                                                   get_extent().version);
+  }
+
   [[nodiscard]] ChunkIndex get_chunk_index() const { return chunk_index_; }
   [[nodiscard]] const ChunkFragment& get_fragment() const { return fragment_; }
   [[nodiscard]] const ReplicaSet& get_replica_set() const { return quorum_.get_replica_set(); }

@@ -53,6 +53,13 @@ MemberMask ReadQuorum::select_outdated(const ChunkFragment& result) const {
   return members;
 }
 
+bool ReadQuorum::has_unknown_block() const {
+  return std::ranges::any_of(replies_, [](const Reply& reply) {
+    return std::ranges::count(reply.fragment.extents, BlockContent::kUnknown,
+                              &BlockExtent::content) > 0;
+  });
+}
+
 MemberMask ReadQuorum::get_eligible(ReadContent content) const {
   const MemberMask satisfied = content == ReadContent::kData ? data_received_ : replied_;
   return replica_set_.get_all_members() & ~(pending_ | failed_ | satisfied);

@@ -35,6 +35,9 @@ class ReadQuorum {
   /// Returns the members whose replies have other versions than `result`.
   [[nodiscard]] MemberMask select_outdated(const ChunkFragment& result) const;
 
+  /// Returns whether a reply has a block as unknown.
+  [[nodiscard]] bool has_unknown_block() const;
+
   /// Returns the members from which a request for `content` could add information.
   [[nodiscard]] MemberMask get_eligible(ReadContent content) const;
   /// Returns whether every member has replied with all the data that it holds.

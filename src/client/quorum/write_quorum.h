@@ -64,6 +64,7 @@ class WriteQuorum {
   }
   /// Returns the members that have refused the write only for its epoch, or as busy.
   [[nodiscard]] MemberMask get_refusing() const { return refused_ | busy_; }
+  [[nodiscard]] MemberMask get_full() const { return full_; }
   [[nodiscard]] bool has_full_member() const { return full_.any(); }
   [[nodiscard]] bool has_epoch_refusal() const { return refused_.any(); }
   /// Returns whether a member was overloaded, or has waited in vain for forwarded data.

@@ -39,6 +39,12 @@ bool PendingWrites::has_unacknowledged_write(ChunkIndex chunk_index) const {
   return std::ranges::any_of(get_writes(chunk_index), is_unacknowledged);
 }
 
+bool PendingWrites::has_unacknowledged_write_before(ChunkIndex chunk_index, Version version) const {
+  return std::ranges::any_of(get_writes(chunk_index), [version](const ChunkFragment* write) {
+    return is_unacknowledged(write) && write->extents.front().version < version;
+  });
+}
+
 bool PendingWrites::has_overlapping_write(ChunkIndex chunk_index, BlockRange range) const {
   return std::ranges::any_of(get_writes(chunk_index), [range](const ChunkFragment* write) {
     return has_overlap(write->extents.front().range, range);

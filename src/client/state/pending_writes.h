@@ -20,6 +20,7 @@ class PendingWrites {
 
   [[nodiscard]] bool is_empty() const { return writes_.empty(); }
   [[nodiscard]] bool has_unacknowledged_write(ChunkIndex chunk_index) const;
+  [[nodiscard]] bool has_unacknowledged_write_before(ChunkIndex chunk_index, Version version) const;
   [[nodiscard]] bool has_overlapping_write(ChunkIndex chunk_index, BlockRange range) const;
   /// Returns whether a block of `fragment` has the version of an unacknowledged write.
   [[nodiscard]] bool has_unacknowledged_version(ChunkIndex chunk_index,

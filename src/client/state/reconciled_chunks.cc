@@ -22,14 +22,18 @@ void ReconciledChunks::record_abandoned_write(ChunkIndex chunk_index, BlockRange
   ++abandoned_write_count_;
 }
 
-void ReconciledChunks::record_blocked_merge(ChunkIndex chunk_index) {
+void ReconciledChunks::record_blocked_merge(ChunkIndex chunk_index, bool lacks_space) {
   if (is_unclean(chunk_index)) {
     written_blocks_.try_emplace(chunk_index);
+    if (lacks_space) {
+      chunks_with_full_member_.insert(chunk_index);
+    }
   }
 }
 
 void ReconciledChunks::mark_reconciled(ChunkIndex chunk_index) {
   written_blocks_.erase(chunk_index);
+  chunks_with_full_member_.erase(chunk_index);
   unsealed_.erase(chunk_index);
   if (is_unclean(chunk_index)) {
     is_unclean_[chunk_index] = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <bitset>
@@ -51,10 +52,14 @@ class ReconciledChunks {
     return !unsealed_.empty() && unsealed_.contains(chunk_index);
   }
   /// Returns whether the chunk's seal waits for an absent member, which may have the only intact
-  /// copy of a block. Its other blocks can then be read after they have been *rewritten*, which
-  /// outranks an interrupted write as a seal would.
+  /// or second copy of a block. Its other blocks can then be read after they have been *rewritten*,
+  /// which outranks an interrupted write as a seal would.
   [[nodiscard]] bool allows_rewrites(ChunkIndex chunk_index) const {
     return written_blocks_.contains(chunk_index) && !requires_seal(chunk_index);
+  }
+  /// Returns whether a member had no room for a merge that precedes the chunk's seal.
+  [[nodiscard]] bool has_full_member(ChunkIndex chunk_index) const {
+    return chunks_with_full_member_.contains(chunk_index);
   }
   /// Requires allows_rewrites. Returns the blocks to which a write has begun since that holds.
   [[nodiscard]] const BlockMask& get_written_blocks(ChunkIndex chunk_index) const {
@@ -73,7 +78,7 @@ class ReconciledChunks {
   }
 
   void record_abandoned_write(ChunkIndex chunk_index, BlockRange range);
-  void record_blocked_merge(ChunkIndex chunk_index);
+  void record_blocked_merge(ChunkIndex chunk_index, bool lacks_space = false);
   void record_write(ChunkIndex chunk_index, BlockRange range) {
     if (const auto chunk = written_blocks_.find(chunk_index); chunk != written_blocks_.end()) {
       chunk->second |= to_block_mask(range);
@@ -102,6 +107,7 @@ class ReconciledChunks {
   absl::btree_map<ChunkIndex, BlockMask> unsealed_;
   /// Has an entry for each unclean chunk whose merge was blocked.
   absl::btree_map<ChunkIndex, BlockMask> written_blocks_;
+  absl::btree_set<ChunkIndex> chunks_with_full_member_;
   std::uint64_t abandoned_write_count_ = 0;
   /// Has an entry for each reconciliation in progress.
   absl::flat_hash_map<ChunkIndex, bool> holds_writes_;

@@ -33,7 +33,11 @@ void mark_snapshots(ChangeDraft& draft, const absl::flat_hash_set<VolumeId>& vol
 void ContentFindings::record_alterations(ChangeDraft& draft, const ServerTracker& tracker) {
   absl::btree_map<VolumeId, std::uint64_t> hashes;
   for (const auto& [server_id, entry] : draft.get_state().get_map().servers) {
-    for (const auto& finding : tracker.get_view(server_id).heartbeat.scrub().findings()) {
+    const proto::ScrubReport& report = tracker.get_view(server_id).heartbeat.scrub();
+    for (const auto& [volume_id, block_count] : report.altered_block_counts()) {
+      hashes[volume_id] += absl::HashOf(block_count);
+    }
+    for (const auto& finding : report.findings()) {
       if (finding.kind() != proto::BlockFinding::NO_GOOD_COPY) {
         hashes[finding.volume_id()] +=
             absl::HashOf(finding.kind(), finding.offset_bytes(), finding.size_bytes());

@@ -226,7 +226,7 @@ void Disk::settle_generations(std::uint64_t revision) {
     return is_serving_ && record_.settled_generation_revision() != revision &&
            !record_.is_log_end_unverified() && !has_any_partition(record_.unverified_partitions());
   };
-  if (!context_.verifies_log_ends || !may_advance()) {
+  if (!may_advance()) {
     return;
   }
   store_->wait_for_mutations([=, this](const Result<void>& result) {
@@ -297,7 +297,7 @@ void Disk::apply_directive(const proto::DiskDirective& directive) {
 
 void Disk::save_record(Callback<void> callback) {
   // The mark is durable with the pending incarnation, before the position file is started again.
-  if (is_log_end_unknown_ && context_.verifies_log_ends) {
+  if (is_log_end_unknown_) {
     record_.set_is_log_end_unverified(true);
   }
   store_->write_owner_record(record_.SerializeAsString(), std::move(callback));

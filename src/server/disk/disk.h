@@ -54,8 +54,6 @@ struct DiskContext {
   KeyRing& keys;
   /// Whether the disks may hold what release 0.1.0 cannot read.
   bool is_finalized = false;
-  /// Whether copies become unverified: flushes are not trusted, and the cluster has that feature.
-  bool verifies_log_ends = false;
   /// No disk opens any more.
   bool is_stopping = false;
   /// The server's last registration came from another machine, which may still use the disks.

@@ -65,8 +65,6 @@ DiskSet::DiskSet(EventLoop& loop, ClusterId cluster_id, const ServerOptions& opt
     learn_paths(paths);
   }
   view.call_at_version(kMinPeerVersion, [this] { context_.is_finalized = true; });
-  view.call_when_enabled(Feature::kAwaitedMembers,
-                         [this] { context_.verifies_log_ends = !context_.options.trusts_flushes; });
   maintenance_timer_.start(kMaintenanceInterval, [this] { maintain_disks(); });
 }
 

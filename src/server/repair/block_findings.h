@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <cstdint>
 #include <vector>
 
@@ -12,6 +14,7 @@ namespace kobalt {
 inline constexpr std::size_t kMaxReportedFindings = 32;
 
 using BlockFindings = std::vector<proto::BlockFinding>;
+using VolumeBlockCounts = absl::btree_map<VolumeId, std::uint64_t>;
 
 inline std::uint64_t get_volume_offset(const ChunkKey& key, std::uint32_t block_index) {
   return (std::uint64_t{key.chunk_index} * kBlocksPerChunk + block_index) * kBlockBytes;

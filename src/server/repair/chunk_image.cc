@@ -89,6 +89,17 @@ std::array<Digest, kRangesPerChunk> ChunkImage::compute_range_digests() const {
   return digests;
 }
 
+bool ChunkImage::has_same_blocks(const ChunkImage& other) const {
+  return std::ranges::equal(layers_, other.layers_, [](const auto& first, const auto& second) {
+    for (std::uint32_t index = 0; index < kBlocksPerChunk; ++index) {
+      if (first.second[index].version != second.second[index].version) {
+        return false;
+      }
+    }
+    return first.first == second.first;
+  });
+}
+
 ChunkDifference ChunkImage::plan_merge(const ChunkImage& source) const {
   ChunkDifference plan{.adopts_seal = source.seal_ > seal_ && !is_mutated("r6_merge_ignores_seal")};
   for (const auto& [layer_id, layer] : source.layers_) {

@@ -79,6 +79,9 @@ class ChunkImage {
   /// differently, so that a source offers its copy of that block.
   [[nodiscard]] std::array<Digest, kRangesPerChunk> compute_range_digests() const;
 
+  /// Compares the versions in each layer, and not the seals.
+  [[nodiscard]] bool has_same_blocks(const ChunkImage& other) const;
+
   [[nodiscard]] ChunkDifference plan_merge(const ChunkImage& source) const;
 
   /// Returns the blocks at the ascending `indexes` in each layer, and at least one fragment.

@@ -142,10 +142,6 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     const ServerId member_id = unasked_ids_.back();
     unasked_ids_.pop_back();
     if (member_id == request_.source_id || context_.peers.is_unreachable(member_id)) {
-      if (member_id != request_.source_id) {
-        has_absent_member_ = true;
-        has_awaited_member_ |= !context_.peers.is_given_up(member_id);
-      }
       fetch_further_copies();
       return;
     }
@@ -157,11 +153,8 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   void handle_further_copy(const Result<ChunkVersions>& versions) {
     if (versions) {
       further_copies_.emplace_back(versions->layers, get_layer_map());
-    } else if (versions.error().code == ErrorCode::kRecovering ||
-               versions.error().code == ErrorCode::kIoError) {
-      has_absent_member_ = true;
-      has_awaited_member_ |= versions.error().code != ErrorCode::kRecovering;
-    } else {
+    } else if (versions.error().code != ErrorCode::kRecovering &&
+               versions.error().code != ErrorCode::kIoError) {
       finish_merge(forward_error(versions));
     }
     if (check_still_valid()) {
@@ -169,18 +162,16 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     }
   }
 
-  /// Whether the block is sealed, has a second copy, or may have had one on a member that is
-  /// absent. Any other would be sealed with one copy, so that one lost disk made it unreadable. The
-  /// attached client's own failed writes are such blocks. A copy that may lack an acknowledged
-  /// write omits nothing while it awaits a member, since it could not vote afterwards either.
+  /// Whether the block is sealed, was acknowledged, or has a second copy. Any other would be sealed
+  /// with one copy, so that one lost disk destroyed both it and the content that it replaces.
   [[nodiscard]] bool may_omit_data(LayerId layer_id, BlockIndex index) const {
     const Version version = source_image_.get_layer(layer_id)[index].version;
-    const bool may_be_acknowledged =
+    const bool is_rule_mutated =
         context_.may_lack_acknowledged_write(request_.key)
-            ? (has_absent_member_ && !has_awaited_member_) || is_mutated("r10_omit_only_copy")
-            : has_absent_member_ &&
-                  version.generation < context_.view.get_issued_generation(request_.key.volume_id);
-    return version <= source_seal_ || may_be_acknowledged ||
+            ? is_mutated("r10_omit_only_copy")
+            : is_mutated("r6_omit_beside_absent_member") && further_copies_.empty();
+    return version <= source_seal_ || is_rule_mutated ||
+           context_.acknowledged_writes.contains(request_.key, version) ||
            std::ranges::any_of(further_copies_, [&](const ChunkImage& image) {
              const BlockTable::Block& block = image.get_layer(layer_id)[index];
              return block.version == version && block.content == BlockContent::kOmittedData;
@@ -271,6 +262,8 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     kLost,
     /// It was acknowledged if this replica stored it too, and then lost it.
     kUndecided,
+    /// Only targets of a move have it, so it was never acknowledged.
+    kUnacknowledged,
   };
 
   [[nodiscard]] Verdict classify_unknown_block(const DamagedWrite& write) const {
@@ -291,7 +284,14 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
         })) {
       return Verdict::kAvoidable;
     }
-    const auto& replicas = context_.get_row(partition_id_).replicas;
+    const PartitionRow& row = context_.get_row(partition_id_);
+    const auto& replicas = row.replicas;
+    // A pinned move may have committed, and a salvage merges copies of other rows.
+    if (row.is_serving() && !row.is_pinned && !plan_.adopts_seal &&
+        context_.may_lack_acknowledged_write(request_.key) &&
+        std::ranges::none_of(replicas, has_unknown_copy) && !is_mutated("r10_await_target_write")) {
+      return Verdict::kUnacknowledged;
+    }
     if (replicas.has_majority(has_unknown_copy)) {
       return Verdict::kLost;
     }
@@ -316,7 +316,8 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
         const Verdict verdict = classify_unknown_block(write);
         if (verdict == Verdict::kLost) {
           step.blocks.push_back(index);
-        } else if (verdict != Verdict::kUndecided || !is_mutated("r10_skip_undecided_write")) {
+        } else if (verdict != Verdict::kUnacknowledged &&
+                   (verdict != Verdict::kUndecided || !is_mutated("r10_skip_undecided_write"))) {
           is_incomplete_ = true;
           if (verdict == Verdict::kUndecided) {
             undecided_writes.push_back(write);
@@ -458,11 +459,8 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
   MemberList unasked_ids_;
   /// Those of the other members that have answered, if the source has an unknown block.
   absl::btree_map<ServerId, ChunkImage> member_images_;
-  /// The same for kUseReserveOrOmitData, and whether one is unreachable or has no usable copy.
+  /// The same for kUseReserveOrOmitData.
   std::vector<ChunkImage> further_copies_;
-  bool has_absent_member_ = false;
-  /// An absent member may return with its copy.
-  bool has_awaited_member_ = false;
   bool has_skipped_write_ = false;
   Version source_seal_;
   bool has_source_lost_slots_ = false;
@@ -530,8 +528,11 @@ void merge_from_sources(const ReplicaContext& context, ChunkMergeRequest request
 }
 
 MergeOutcome classify_unreachable_source(const ReplicaContext& context, ServerId source_id) {
-  return context.peers.is_given_up(source_id) ? MergeOutcome::kSourceLost
-                                              : MergeOutcome::kSourceUnusable;
+  if (context.peers.is_given_up(source_id)) {
+    return MergeOutcome::kSourceLost;
+  }
+  return context.peers.is_connected(source_id) ? MergeOutcome::kSourceDelayed
+                                               : MergeOutcome::kSourceUnusable;
 }
 
 bool satisfies_recovery(const ReplicaContext& context, RecoveryState recovery,
@@ -551,8 +552,11 @@ MergeOutcome classify_merge_error(const ReplicaContext& context, ServerId source
     return classify_unreachable_source(context, source_id);
   }
   // A full disk that could never finish its recovery would stop serving what it holds.
-  const bool is_unusable = error.code == ErrorCode::kCorrupted || error.code == ErrorCode::kNoSpace;
-  return is_unusable ? MergeOutcome::kSourceUnusable : MergeOutcome::kInterrupted;
+  if (error.code == ErrorCode::kNoSpace) {
+    return MergeOutcome::kSourceDelayed;
+  }
+  return error.code == ErrorCode::kCorrupted ? MergeOutcome::kSourceUnusable
+                                             : MergeOutcome::kInterrupted;
 }
 
 Error convert_lost_slot_error(Error error) {

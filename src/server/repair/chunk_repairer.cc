@@ -101,11 +101,14 @@ void ChunkRepairer::recover_chunk(const ChunkKey& key, RecoveryState recovery, U
                   done();
                 }));
   };
-  merge_from_sources(context_,
-                     {key, 0, context_.view.get_epoch(), urgency,
-                      context_.may_lack_acknowledged_write(key) ? SpacePolicy::kUseReserveOrOmitData
-                                                                : SpacePolicy::kKeepReserve},
-                     std::move(source_ids), std::move(finish));
+  const bool needs_every_version =
+      context_.may_lack_acknowledged_write(key) ||
+      context_.get_volume_recovery(partition_id, key.volume_id) == RecoveryState::kTrusted;
+  merge_from_sources(
+      context_,
+      {key, 0, context_.view.get_epoch(), urgency,
+       needs_every_version ? SpacePolicy::kUseReserveOrOmitData : SpacePolicy::kKeepReserve},
+      std::move(source_ids), std::move(finish));
 }
 
 void ChunkRepairer::merge_for_seal(const ChunkKey& key, MemberList source_ids,

@@ -109,6 +109,20 @@ void ChunkSource::fetch_versions(const ChunkImage& known_image,
               });
 }
 
+void ChunkSource::fetch_voting_versions(Callback<std::vector<ChunkFragment>> callback) const {
+  proto::InspectChunkRequest request;
+  request.set_requires_vote(true);
+  call_source(kInspectChunk, request, [callback = std::move(callback)](const auto& reply) mutable {
+    callback(reply.and_then(decode_inspection)
+                 .and_then([](ChunkVersions versions) -> Result<std::vector<ChunkFragment>> {
+                   if (versions.lost_slots.any()) {
+                     return make_error(ErrorCode::kCorrupted, "the source has a lost slot");
+                   }
+                   return std::move(versions.layers);
+                 }));
+  });
+}
+
 void ChunkSource::fetch_blocks(LayerId layer_id, std::span<const BlockIndex> blocks,
                                bool allows_lost_slots, Callback<ChunkFragment> callback) const {
   proto::FetchBlocksRequest request;

@@ -20,6 +20,9 @@ class ChunkSource {
   /// source has a newer seal or a lost slot.
   void fetch_versions(const ChunkImage& known_image, Callback<ChunkVersions> callback) const;
 
+  /// Returns all versions. Fails unless the source's copy counts in quorums.
+  void fetch_voting_versions(Callback<std::vector<ChunkFragment>> callback) const;
+
   /// Returns the source's present content of at most kMaxBlocksPerFetch ascending `blocks`, with
   /// verified checksums. If `allows_lost_slots` is set, that may be older than what it
   /// acknowledged.

@@ -74,6 +74,14 @@ BlockFindings ContentChecker::list_findings() const {
   return findings;
 }
 
+VolumeBlockCounts ContentChecker::count_disputed_blocks() const {
+  VolumeBlockCounts counts;
+  for (const auto& [piece, blocks] : disputed_blocks_) {
+    counts[piece.key.volume_id] += blocks.size();
+  }
+  return counts;
+}
+
 void ContentChecker::read_piece(const ScrubPiece& piece, Callback<ChunkFragment> callback) const {
   const PartitionId partition_id = context_.locate_chunk(piece.key);
   if (!context_.partitions.has_copy(partition_id)) {
@@ -138,17 +146,20 @@ void ContentChecker::record_dispute(const ScrubPiece& piece, std::vector<BlockIn
     spdlog::error("no two replicas agree on the content of volume_id={} offset_bytes={}",
                   piece.key.volume_id, get_volume_offset(piece.key, blocks[index]));
   }
-  if (disputed_blocks_.size() < kMaxReportedFindings) {
-    disputed_blocks_.emplace(piece, std::move(blocks));
-  }
+  disputed_blocks_.emplace(piece, std::move(blocks));
   schedule_dispute_checks();
 }
 
 void ContentChecker::schedule_dispute_checks() {
   if (!disputed_blocks_.empty() && !dispute_timer_.is_pending()) {
     dispute_timer_.start(kDisputeInterval, [this] {
-      // A check may erase its piece.
-      for (const auto pieces = disputed_blocks_; const auto& [piece, blocks] : pieces) {
+      // A check may erase its piece. The following ones are checked once they are reported.
+      std::vector<ScrubPiece> pieces;
+      for (auto entry = disputed_blocks_.begin();
+           entry != disputed_blocks_.end() && pieces.size() < kMaxReportedFindings; ++entry) {
+        pieces.push_back(entry->first);
+      }
+      for (const ScrubPiece& piece : pieces) {
         check_and_repair_piece(piece);
       }
       schedule_dispute_checks();

@@ -54,6 +54,7 @@ class ContentChecker {
 
   /// Returns the blocks without a majority.
   [[nodiscard]] BlockFindings list_findings() const;
+  [[nodiscard]] VolumeBlockCounts count_disputed_blocks() const;
 
  private:
   struct Check {

@@ -11,7 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMaxTrackedChunks = 4096;
 constexpr std::size_t kMaxRunningAttempts = 8;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 5s;
@@ -46,7 +45,7 @@ void DamageRepairer::check_read(const ChunkKey& key, const Result<ChunkFragment>
 void DamageRepairer::repair_chunk(const ChunkKey& key, Task done) {
   if (DamagedChunk* chunk = track_chunk(key)) {
     chunk->waiting_tasks.push_back(std::move(done));
-    attempt_timer_.start({}, [this] { start_due_attempts(); });
+    schedule_attempt(key, *chunk, context_.loop.get_time());
   } else {
     context_.loop.defer_task(context_.lifetime.guard(std::move(done)));
   }
@@ -89,12 +88,17 @@ BlockFindings DamageRepairer::list_findings() const {
       }
     }
   }
-  for (const auto& [key, chunk] : chunks_) {
-    for (const BlockRange range : chunk.unrepairable_ranges) {
-      add_finding(findings,
-                  chunk.loss ? proto::BlockFinding::INDEX_LOST : proto::BlockFinding::NO_GOOD_COPY,
-                  key, range);
+  // Each kind has its own limit, since only a reported finding can be resolved.
+  for (const auto kind : {proto::BlockFinding::INDEX_LOST, proto::BlockFinding::NO_GOOD_COPY}) {
+    BlockFindings kind_findings;
+    for (const auto& [key, chunk] : chunks_) {
+      if (chunk.loss.has_value() == (kind == proto::BlockFinding::INDEX_LOST)) {
+        for (const BlockRange range : chunk.unrepairable_ranges) {
+          add_finding(kind_findings, kind, key, range);
+        }
+      }
     }
+    findings.insert(findings.end(), kind_findings.begin(), kind_findings.end());
   }
   return findings;
 }
@@ -104,16 +108,24 @@ DamageRepairer::DamagedChunk* DamageRepairer::track_chunk(const ChunkKey& key) {
     return &entry->second;
   }
   const PartitionId partition_id = context_.locate_chunk(key);
-  // One chunk is always tracked, so that its partition counts as incomplete.
-  if ((chunks_.size() >= kMaxTrackedChunks && chunk_counts_.contains(partition_id)) ||
-      !context_.partitions.has_copy(partition_id) || context_.view.is_deleted(key.volume_id)) {
+  if (!context_.partitions.has_copy(partition_id) || context_.view.is_deleted(key.volume_id)) {
     return nullptr;
   }
   spdlog::warn("found damage in volume_id={} chunk_index={}", key.volume_id, key.chunk_index);
   ++chunk_counts_[partition_id];
   update_partition(partition_id);
+  DamagedChunk& chunk = chunks_[key];
+  schedule_attempt(key, chunk, context_.loop.get_time());
+  return &chunk;
+}
+
+void DamageRepairer::schedule_attempt(const ChunkKey& key, DamagedChunk& chunk, TimePoint time) {
+  attempt_queue_.erase({chunk.next_attempt_time, key});
+  chunk.next_attempt_time = chunk.waiting_tasks.empty() ? time : TimePoint::min();
+  if (!chunk.is_running) {
+    attempt_queue_.emplace(chunk.next_attempt_time, key);
+  }
   attempt_timer_.start({}, [this] { start_due_attempts(); });
-  return &chunks_.emplace(key, DamagedChunk{context_.loop.get_time()}).first->second;
 }
 
 void DamageRepairer::forget_chunk(const ChunkKey& key) {
@@ -169,22 +181,22 @@ void DamageRepairer::poll_stores() {
 
 void DamageRepairer::start_due_attempts() {
   const TimePoint now = context_.loop.get_time();
-  TimePoint next_time = TimePoint::max();
-  for (auto& [key, chunk] : chunks_) {
-    if (chunk.is_running) {
-      continue;
+  while (!attempt_queue_.empty()) {
+    const auto [time, key] = *attempt_queue_.begin();
+    DamagedChunk& chunk = chunks_.at(key);
+    if (time > now) {
+      attempt_timer_.start(time - now, [this] { start_due_attempts(); });
+      return;
     }
-    if (chunk.next_attempt_time > now && chunk.waiting_tasks.empty()) {
-      next_time = std::min(next_time, chunk.next_attempt_time);
-    } else if (running_count_ < kMaxRunningAttempts || !chunk.waiting_tasks.empty()) {
-      ++running_count_;
-      chunk.is_running = true;
-      chunk.attempt_tasks = std::exchange(chunk.waiting_tasks, {});
-      context_.background.submit_work(Urgency::kUrgent, 1, [this, key] { inspect_chunk(key); });
+    if (running_count_ >= kMaxRunningAttempts && chunk.waiting_tasks.empty()) {
+      return;
     }
-  }
-  if (next_time != TimePoint::max()) {
-    attempt_timer_.start(next_time - now, [this] { start_due_attempts(); });
+    attempt_queue_.erase(attempt_queue_.begin());
+    ++running_count_;
+    chunk.is_running = true;
+    chunk.attempt_tasks = std::exchange(chunk.waiting_tasks, {});
+    context_.background.submit_work(Urgency::kUrgent, 1,
+                                    std::bind_front(&DamageRepairer::inspect_chunk, this, key));
   }
 }
 
@@ -330,9 +342,10 @@ void DamageRepairer::finish_attempt(const ChunkKey& key, bool is_intact) {
   --running_count_;
   std::vector<Task> tasks = std::exchange(chunk.attempt_tasks, {});
   chunk.retry_delay = std::clamp(2 * chunk.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-  chunk.next_attempt_time = context_.loop.get_time() + chunk.retry_delay;
   if (is_intact && chunk.waiting_tasks.empty()) {
     forget_chunk(key);
+  } else {
+    schedule_attempt(key, chunk, context_.loop.get_time() + chunk.retry_delay);
   }
   const PartitionId partition_id = context_.locate_chunk(key);
   if (!is_intact && context_.partitions.has_copy(partition_id) &&

@@ -64,8 +64,10 @@ class DamageRepairer {
     std::vector<BlockRange> unrepairable_ranges;
   };
 
-  /// Returns null if too many chunks are damaged. A later poll_stores then finds this one.
+  /// Returns null if the server does not serve the chunk.
   DamagedChunk* track_chunk(const ChunkKey& key);
+  /// A chunk with waiting tasks precedes all others, whatever `time` is.
+  void schedule_attempt(const ChunkKey& key, DamagedChunk& chunk, TimePoint time);
   void forget_chunk(const ChunkKey& key);
   void update_partition(PartitionId partition_id);
   void poll_stores();
@@ -87,6 +89,8 @@ class DamageRepairer {
 
   const ReplicaContext& context_;
   absl::btree_map<ChunkKey, DamagedChunk> chunks_;
+  /// The chunks without a running attempt, by `next_attempt_time`, so that none starves.
+  absl::btree_set<std::pair<TimePoint, ChunkKey>> attempt_queue_;
   absl::flat_hash_map<PartitionId, std::size_t> chunk_counts_;
   /// The chunks whose last attempt left dropped writes. No set is empty.
   absl::btree_map<PartitionId, absl::btree_set<ChunkKey>> unresolved_keys_;

@@ -75,6 +75,11 @@ bool PeerPool::needs_handshake(ServerId peer_id) {
   return channel != nullptr && !channel->get_peer_version() && !is_silent(peer_id);
 }
 
+bool PeerPool::is_connected(ServerId peer_id) {
+  const RpcChannel* channel = find_channel(peer_id);
+  return channel != nullptr && channel->get_peer_version();
+}
+
 bool PeerPool::is_silent(ServerId peer_id) const {
   const auto peer = peers_.find(peer_id);
   return peer != peers_.end() && peer->second.failing_since.has_value();

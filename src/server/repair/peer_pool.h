@@ -62,6 +62,8 @@ class PeerPool {
   [[nodiscard]] bool is_silent(ServerId peer_id) const;
   /// Whether the peer has answered nothing for long enough to finish recovery without it.
   [[nodiscard]] bool is_unreachable(ServerId peer_id) const;
+  /// Whether a connection to the peer is open. One that is silent when a request times out closes.
+  [[nodiscard]] bool is_connected(ServerId peer_id);
   /// See DiskOrders.given_up_server_ids.
   [[nodiscard]] bool is_given_up(ServerId peer_id) const { return given_up_ids_.contains(peer_id); }
   void set_given_up_peers(absl::flat_hash_set<std::uint32_t> peer_ids) {

@@ -25,8 +25,16 @@ void QuarantineCatalog::add_blocks(std::vector<QuarantinedBlock> blocks, Task do
     }
     spdlog::error("the other replicas outvoted the content of volume_id={} offset_bytes={}",
                   block.key.volume_id, get_volume_offset(block.key, block.block_index));
+    auto count_block = [this, volume_id = block.key.volume_id,
+                        finish = std::move(finish)](const Result<void>& result) mutable {
+      if (result) {
+        ++block_counts_[volume_id];
+        ++addition_count_;
+      }
+      finish(result);
+    };
     quarantine_block(context_.get_store(partition_id), std::move(block),
-                     context_.lifetime.guard(std::move(finish)));
+                     context_.lifetime.guard(std::move(count_block)));
   };
   run_concurrently(blocks.size(), add_block,
                    [this, done = std::move(done)](const Result<void>& result) mutable {
@@ -81,8 +89,38 @@ void QuarantineCatalog::delete_blocks(std::span<const ChunkIndex> copy_ids,
                                  context_.lifetime.guard(std::move(finish)));
       },
       [this, callback = std::move(callback)](const Result<void>& result) mutable {
-        load_findings(std::bind_front(std::move(callback), result));
+        load_catalog(std::bind_front(std::move(callback), result));
       });
+}
+
+void QuarantineCatalog::load_catalog(Task done) {
+  load_block_counts(0, {},
+                    [this, done = std::move(done)]() mutable { load_findings(std::move(done)); });
+}
+
+void QuarantineCatalog::load_block_counts(ChunkIndex first_copy_id, VolumeBlockCounts counts,
+                                          Task done) {
+  read_blocks(first_copy_id, kMaxQuarantinedBlocksPerReply,
+              [this, addition_count = addition_count_, counts = std::move(counts),
+               done = std::move(done)](const Result<std::vector<QuarantinedBlock>>& page) mutable {
+                if (!page) {
+                  done();
+                  return;
+                }
+                for (const QuarantinedBlock& block : *page) {
+                  if (!block.data.empty()) {
+                    ++counts[block.key.volume_id];
+                  }
+                }
+                if (addition_count != addition_count_) {
+                  load_block_counts(0, {}, std::move(done));
+                } else if (page->empty()) {
+                  block_counts_ = std::move(counts);
+                  done();
+                } else {
+                  load_block_counts(page->back().copy_id + 1, std::move(counts), std::move(done));
+                }
+              });
 }
 
 void QuarantineCatalog::load_findings(Task done) {

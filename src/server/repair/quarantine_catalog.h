@@ -23,13 +23,20 @@ class QuarantineCatalog {
   /// Whether a disk that is not open may hold further blocks.
   [[nodiscard]] bool has_absent_disk() const { return context_.assignment.has_absent_disk(); }
 
-  /// Reads the disks, to bring get_findings up to date. The functions above do that themselves.
-  void load_findings(Task done);
+  /// Reads the disks, to bring the getters up to date. The functions above do that themselves.
+  void load_catalog(Task done);
+  [[nodiscard]] const VolumeBlockCounts& get_block_counts() const { return block_counts_; }
   [[nodiscard]] const BlockFindings& get_findings() const { return findings_; }
 
  private:
+  void load_findings(Task done);
+  /// Adds the blocks from `first_copy_id` on to `counts`, and starts over if a block is added.
+  void load_block_counts(ChunkIndex first_copy_id, VolumeBlockCounts counts, Task done);
+
   const ReplicaContext& context_;
   BlockFindings findings_;
+  VolumeBlockCounts block_counts_;
+  std::uint64_t addition_count_ = 0;
 };
 
 }  // namespace kobalt

@@ -475,6 +475,7 @@ RepairScheduler::Priority RepairScheduler::get_priority(PartitionId partition_id
   const bool delays_commit = row.is_moving() && row.replicas.contains(context_.options.server_id) &&
                              !progress.is_synchronized();
   if (delays_commit || progress.get_recovery() == RecoveryState::kDiskPassed ||
+      progress.get_recovery() == RecoveryState::kTrusted ||
       progress.get_recovery() == RecoveryState::kUnverified) {
     return Priority::kQuorum;
   }

@@ -20,7 +20,7 @@ constexpr Duration kMaxBackgroundDelay = 1s;
 Scrubber::Scrubber(const ReplicaContext& context, Components components)
     : context_(context), components_(components), timer_(context.loop) {
   context.loop.defer_task(
-      context.lifetime.guard([this] { components_.quarantine.load_findings([] {}); }));
+      context.lifetime.guard([this] { components_.quarantine.load_catalog([] {}); }));
   // Early in the interval, so that a server that restarts often still scrubs.
   timer_.start(context.options.scrub_interval / 64, [this] { start_round(0); });
 }
@@ -41,6 +41,12 @@ proto::ScrubReport Scrubber::build_report() const {
        {components_.damage_repairer.list_findings(), components_.content_checker.list_findings(),
         components_.quarantine.get_findings()}) {
     report.mutable_findings()->Add(findings.begin(), findings.end());
+  }
+  for (const VolumeBlockCounts& counts : {components_.content_checker.count_disputed_blocks(),
+                                          components_.quarantine.get_block_counts()}) {
+    for (const auto& [volume_id, block_count] : counts) {
+      (*report.mutable_altered_block_counts())[volume_id] += block_count;
+    }
   }
   return report;
 }

@@ -14,6 +14,12 @@ namespace {
 Result<void> prepare_request(const ReplicaContext& context, std::uint32_t destination_id,
                              std::optional<std::uint64_t> founding_id, Epoch epoch,
                              absl::FunctionRef<MemberList()> list_holders) {
+  // Clients of release 0.2.0 send none, and neither do those of a cluster that still has its
+  // formats. From version 4 on, they can belong only to a cluster with founding_id=0.
+  if (!founding_id && context.view.get_version() >= ClusterVersion::kVersion4 &&
+      !is_mutated("founding_server_admits_request_without_id")) {
+    founding_id = 0;
+  }
   if (const auto own_id = context.view.get_founding_id();
       founding_id && founding_id != own_id && !is_mutated("founding_server_admits_any_request")) {
     return make_error(founding_id > own_id ? ErrorCode::kFenced : ErrorCode::kUnavailable,

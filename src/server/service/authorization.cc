@@ -132,8 +132,7 @@ Result<void> authorize_fence_check(const ReplicaContext& context, const Caller& 
                                    const proto::CheckFenceRequest& request) {
   const VolumeId volume_id = request.volume_id();
   Result<void> result = context.view.check_fence(volume_id, request.exclusive_generation());
-  if (caller.role != PeerRole::kGateway ||
-      context.view.get_grants().find_writable_layer(caller.credential_id, volume_id)) {
+  if (context.view.may_write_volume(caller, volume_id)) {
     return result;
   }
   return make_error(result ? ErrorCode::kPermissionDenied : ErrorCode::kFenced,

@@ -2,6 +2,7 @@
 
 #include "protocol/messages/founding_id.h"
 #include "protocol/messages/position_codec.h"
+#include "server/repair/seal_verification.h"
 #include "server/service/admission.h"
 #include "server/service/authorization.h"
 #include "server/service/client_digest.h"
@@ -166,24 +167,41 @@ void ReconcileService::send_merged_digest(const proto::MergeChunkRequest& reques
 }
 
 void ReconcileService::seal_chunk(const proto::SealChunkRequest& request, Responder responder) {
-  const Result<PartitionId> partition_id = admit_vote(request.header(), request.chunk_index());
+  const Caller caller = responder.get_caller();
+  store_seal(
+      caller, request.header(), request.chunk_index(), request.sequence(),
+      request.expected_digest() - get_empty_digest(context_.view, request.header().volume_id()),
+      [responder = std::move(responder)](const Result<DiskPosition>& position) mutable {
+        responder.send_result(position.map(encode_disk_position));
+      });
+}
+
+void ReconcileService::store_seal(const Caller& caller, const proto::ClientHeader& header,
+                                  ChunkIndex chunk_index, std::uint64_t sequence,
+                                  Digest expected_digest, Callback<DiskPosition> callback) {
+  const Result<PartitionId> partition_id = admit_vote(header, chunk_index);
   if (!partition_id) {
-    responder.send_error(partition_id.error());
+    callback(forward_error(partition_id));
+    return;
+  }
+  const ChunkKey key = get_key(header, chunk_index);
+  if (needs_seal_verification(context_, caller, key.volume_id)) {
+    verify_seal_quorum(
+        context_, key,
+        [=, this, callback = std::move(callback)](const Result<void>& verified) mutable {
+          // With an unrestricted caller, this only repeats the admission.
+          verified ? store_seal(Caller(), header, chunk_index, sequence, expected_digest,
+                                std::move(callback))
+                   : callback(forward_error(verified));
+        });
     return;
   }
   const Disk& disk = context_.partitions.get_disk(*partition_id);
-  disk.get_store().seal_chunk(
-      *partition_id, get_key(request.header(), request.chunk_index()),
-      {request.header().generation(), request.sequence()},
-      request.expected_digest() - get_empty_digest(context_.view, request.header().volume_id()),
-      context_.lifetime.guard(
-          [this, &disk, responder = std::move(responder)](const Result<void>& result) mutable {
-            if (!result) {
-              responder.send_error(result.error());
-              return;
-            }
-            responder.send_reply(encode_disk_position(context_.get_position(disk)));
-          }));
+  disk.get_store().seal_chunk(*partition_id, key, {header.generation(), sequence}, expected_digest,
+                              context_.lifetime.guard([this, &disk, callback = std::move(callback)](
+                                                          const Result<void>& result) mutable {
+                                callback(result.map([&] { return context_.get_position(disk); }));
+                              }));
 }
 
 void ReconcileService::seal_chunks(const proto::SealChunksRequest& request, Responder responder) {
@@ -212,25 +230,18 @@ void ReconcileService::store_seals(const proto::SealChunksRequest& request,
     return;
   }
   const Digest empty_digest = get_empty_digest(context_.view, request.header().volume_id());
-  const auto store_seal = [&](std::size_t index, Callback<std::optional<DiskPosition>> finish) {
-    const PartitionId partition_id = batch->partition_ids[index];
-    if (!repairer_.check_vote(partition_id, batch->keys[index])) {
-      finish(std::nullopt);
-      return;
-    }
+  const Caller caller = responder.get_caller();
+  const auto start_seal = [&](std::size_t index, Callback<std::optional<DiskPosition>> finish) {
     // Copies without a block have the same content, whichever seals they had.
     const Digest digest = request.expected_digests(static_cast<int>(index)) - empty_digest;
-    const Disk& disk = context_.partitions.get_disk(partition_id);
-    disk.get_store().seal_chunk(
-        partition_id, batch->keys[index], {request.header().generation(), request.sequence()},
-        digest == 0 ? hash_seal(summaries[index].highest_version) : digest,
-        context_.lifetime.guard(
-            [this, &disk, finish = std::move(finish)](const Result<void>& result) mutable {
-              finish(result ? std::optional(context_.get_position(disk)) : std::nullopt);
-            }));
+    store_seal(caller, request.header(), batch->keys[index].chunk_index, request.sequence(),
+               digest == 0 ? hash_seal(summaries[index].highest_version) : digest,
+               [finish = std::move(finish)](const Result<DiskPosition>& position) mutable {
+                 finish(position ? std::optional(*position) : std::nullopt);
+               });
   };
   collect_concurrently<std::optional<DiskPosition>>(
-      summaries.size(), store_seal, [responder = std::move(responder)](const auto& seals) mutable {
+      summaries.size(), start_seal, [responder = std::move(responder)](const auto& seals) mutable {
         responder.send_result(seals.map(encode_seal_results));
       });
 }

@@ -22,6 +22,10 @@ class ReconcileService {
   void store_seals(const proto::SealChunksRequest& request,
                    const std::vector<ChunkSummary>& summaries, Responder responder);
 
+  /// Stores the seal if the copy votes and has `expected_digest`, and `caller` may seal it.
+  void store_seal(const Caller& caller, const proto::ClientHeader& header, ChunkIndex chunk_index,
+                  std::uint64_t sequence, Digest expected_digest, Callback<DiskPosition> callback);
+
   /// Like admit_client_request, but also fails with kRecovering.
   Result<PartitionId> admit_vote(const proto::ClientHeader& header, ChunkIndex chunk_index);
 

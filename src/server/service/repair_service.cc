@@ -224,10 +224,15 @@ void RepairService::inspect_chunk(const proto::InspectChunkRequest& request, Res
     responder.send_error(store.error());
     return;
   }
-  (*store)->inspect_chunk(decode_chunk_id(request.chunk()),
-                          [responder = std::move(responder)](const auto& inspection) mutable {
-                            responder.send_result(inspection.map(encode_inspection));
-                          });
+  const ChunkKey key = decode_chunk_id(request.chunk());
+  if (request.requires_vote() && context_.partitions.get_chunk_recovery(
+                                     context_.locate_chunk(key), key) != RecoveryState::kNone) {
+    responder.send_error({ErrorCode::kRecovering, "the copy does not count in quorums"});
+    return;
+  }
+  (*store)->inspect_chunk(key, [responder = std::move(responder)](const auto& inspection) mutable {
+    responder.send_result(inspection.map(encode_inspection));
+  });
 }
 
 void RepairService::fetch_blocks(const proto::FetchBlocksRequest& request, Responder responder) {
@@ -300,6 +305,7 @@ proto::CopyState RepairService::get_copy_state(PartitionId partition_id) const {
       return context_.partitions.has_dropped_writes(partition_id) ? proto::COPY_RECOVERING
                                                                   : proto::COPY_VOTING;
     case RecoveryState::kDiskPassed:
+    case RecoveryState::kTrusted:
     case RecoveryState::kUnverified:
       return proto::COPY_RECOVERING;
     case RecoveryState::kDiskFailed:
@@ -318,8 +324,7 @@ proto::CopyState RepairService::get_copy_state(PartitionId partition_id) const {
 }
 
 bool RepairService::is_lost_copy_awaited(PartitionId partition_id) const {
-  return context_.view.is_enabled(Feature::kAwaitedMembers) &&
-         context_.get_row(partition_id).state != RowState::kSalvaging;
+  return context_.get_row(partition_id).state != RowState::kSalvaging;
 }
 
 template <typename Request>
