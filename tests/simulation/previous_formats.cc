@@ -20,6 +20,7 @@ using google::protobuf::internal::WireFormatLite;
 /// The numbers of the stored fields, by message.
 using FieldTable = std::map<std::string, std::set<int>>;
 
+/// Includes the fields 75 to 77 of the awaited members (rule R10), which release 0.2.0 may ignore.
 const FieldTable& get_fields_of_version_2() {
   static const FieldTable kFields{
       {"AccessGrant", {1, 2, 3, 4, 5, 6, 7}},
@@ -29,9 +30,9 @@ const FieldTable& get_fields_of_version_2() {
       {"CommitHistory", {1, 2, 3, 4, 5, 6}},
       {"CommitId", {1, 2}},
       {"CommitSets", {1, 2, 3, 4}},
-      {"DiskDirective", {1, 2, 3, 4}},
+      {"DiskDirective", {1, 2, 3, 4, 75}},
       {"DiskPaths", {1, 2, 3}},
-      {"DiskRecord", {1, 2, 3, 4, 5, 6, 7, 20, 21, 22, 30, 40, 41, 42, 43, 44, 45, 46}},
+      {"DiskRecord", {1, 2, 3, 4, 5, 6, 7, 20, 21, 22, 30, 40, 41, 42, 43, 44, 45, 46, 75, 76, 77}},
       {"DiskState", {1, 2, 3, 4, 5, 40}},
       {"ExportRecord", {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}},
       {"GatewayIdentity", {1, 2, 3}},
@@ -48,7 +49,7 @@ const FieldTable& get_fields_of_version_2() {
       {"RebuildProgress", {1, 2, 3, 4, 5}},
       {"RetainedCopyRecord", {1, 2, 3}},
       {"Rule", {1, 2, 3}},
-      {"ServerRecord", {1, 2, 3, 4, 5, 6, 7, 8, 9, 40, 41, 42, 50, 51, 52}},
+      {"ServerRecord", {1, 2, 3, 4, 5, 6, 7, 8, 9, 40, 41, 42, 50, 51, 52, 75}},
       {"SnapshotGroupRecord", {1, 2, 3, 4, 5}},
       {"SnapshotInfo", {1, 2, 3, 4, 5, 20, 40, 80, 81}},
       {"SnapshotRecord", {1, 2, 3, 10}},
@@ -77,10 +78,9 @@ const FieldTable& get_fields_added_by_version_3() {
       {"CommitId", {55}},
       {"CommitSets", {135}},
       {"CreatedBackup", {1, 2, 3}},
-      {"DiskDirective", {75}},
       {"DiskEncryption", {1, 2, 400, 401}},
       {"DiskKeyRecord", {1, 2, 3, 4, 5}},
-      {"DiskRecord", {47, 48, 75, 76, 77}},
+      {"DiskRecord", {47, 48}},
       {"ExportRecord", {85, 100, 101}},
       {"GatewayIdentity", {100}},
       {"HistoryId", {1, 2}},
@@ -91,7 +91,7 @@ const FieldTable& get_fields_added_by_version_3() {
       {"Registration", {1, 2, 30, 40, 41, 42, 43, 45, 75, 200, 201}},
       {"RetainedCopyRecord", {65, 66}},
       {"SalvageRecord", {1, 2, 3, 4, 5}},
-      {"ServerRecord", {45, 46, 75, 200, 210}},
+      {"ServerRecord", {45, 46, 200, 210}},
       {"SnapshotInfo", {65}},
       {"SnapshotRecord", {85, 86, 220, 290, 291}},
       {"StateChange", {55, 56, 65, 125, 200}},
