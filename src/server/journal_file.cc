@@ -2,21 +2,20 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <cstdio>
 #include <fstream>
 #include <sstream>
 
-#include "io/file_descriptor.h"
+#include "io/file_stamp.h"
 
 namespace kobalt {
 namespace {
 
 /// Has a fixed length, and differs after any write to the file and for any copy of it.
-std::string format_stamp(const struct stat& status) {
-  return fmt::format("{:016x} {:016x} {:016x} {:08x}", status.st_ino, status.st_size,
-                     status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+std::string format_stamp(const FileStamp& stamp) {
+  return fmt::format("{:016x} {:016x} {:016x} {:08x}", stamp.inode, stamp.size_bytes,
+                     stamp.change_time.tv_sec, stamp.change_time.tv_nsec);
 }
 
 /// Its first line is the boot id. A second file has its stamp as of the last write, because a
@@ -87,8 +86,8 @@ class LinuxJournalFile final : public JournalFile {
   [[nodiscard]] bool has_valid_stamp() const {
     std::string stamp;
     std::getline(std::ifstream(stamp_path_), stamp);
-    if (struct stat status{};
-        ::stat(path_.c_str(), &status) == 0 && stamp == format_stamp(status)) {
+    const FileDescriptor file(::open(path_.c_str(), O_PATH | O_CLOEXEC));
+    if (const auto actual = read_file_stamp(file); actual && stamp == format_stamp(*actual)) {
       return true;
     }
     spdlog::warn("the server waits for its registration: {} is a copy, or has been modified",
@@ -97,8 +96,8 @@ class LinuxJournalFile final : public JournalFile {
   }
 
   [[nodiscard]] Result<void> write_stamp() const {
-    if (struct stat status{}; ::fstat(file_.get_number(), &status) == 0) {
-      const std::string stamp = format_stamp(status);
+    if (const std::optional<FileStamp> actual = read_file_stamp(file_)) {
+      const std::string stamp = format_stamp(*actual);
       if (::pwrite(stamp_file_.get_number(), stamp.data(), stamp.size(), 0) == std::ssize(stamp)) {
         return {};
       }

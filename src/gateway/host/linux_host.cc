@@ -13,7 +13,6 @@
 
 #include "config/process_stat.h"
 #include "config/text_file.h"
-#include "gateway/host/checkpoint_file.h"
 #include "io/file_descriptor.h"
 #include "io/file_system.h"
 #include "protocol/messages/gateway_methods.h"
@@ -191,8 +190,7 @@ std::optional<proto::ExportCheckpoint> LinuxHost::load_checkpoint(const ExportKe
 
 Result<void> LinuxHost::save_checkpoint(const ExportKey& key,
                                         const proto::ExportCheckpoint& checkpoint) {
-  Result<void> saved =
-      write_checkpoint_file(get_checkpoint_path(key), checkpoint.SerializeAsString());
+  Result<void> saved = get_checkpoint_file(key).write_content(checkpoint.SerializeAsString());
   if (!saved) {
     remove_checkpoint(key);
   }
@@ -200,7 +198,14 @@ Result<void> LinuxHost::save_checkpoint(const ExportKey& key,
 }
 
 void LinuxHost::remove_checkpoint(const ExportKey& key) {
-  ::unlink(get_checkpoint_path(key).c_str());
+  get_checkpoint_file(key).remove_content();
+  const std::scoped_lock lock(checkpoint_mutex_);
+  checkpoint_files_.erase(key);
+}
+
+CheckpointFile& LinuxHost::get_checkpoint_file(const ExportKey& key) {
+  const std::scoped_lock lock(checkpoint_mutex_);
+  return checkpoint_files_.try_emplace(key, get_checkpoint_path(key)).first->second;
 }
 
 proto::ServerAddresses LinuxHost::load_server_addresses() const {
@@ -261,8 +266,10 @@ bool LinuxHost::is_running(const proto::ProcessId& process) const {
 
 bool LinuxHost::keeps_sockets(const proto::ProcessId& process) const {
   const std::string name = read_text_file(fmt::format("/proc/{}/comm", process.pid())).value_or("");
+  const bool is_qemu = name.starts_with("qemu-system-") || name.starts_with("qemu-kvm") ||
+                       name == "qemu-img\n" || name == "qemu-io\n";
   // In this order, because another process may have got the pid.
-  return (name.starts_with("qemu-system-") || name.starts_with("qemu-kvm")) && is_running(process);
+  return is_qemu && is_running(process);
 }
 
 bool LinuxHost::predates_directory(const proto::ProcessId& process) const {

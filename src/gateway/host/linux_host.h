@@ -1,11 +1,13 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
 
 #include "gateway/exports/gateway_host.h"
+#include "gateway/host/checkpoint_file.h"
 
 namespace kobalt {
 
@@ -53,6 +55,7 @@ class LinuxHost final : public GatewayHost {
   Result<void> open_state_directory();
   [[nodiscard]] std::filesystem::path get_state_path(const ExportKey& key) const;
   [[nodiscard]] std::filesystem::path get_checkpoint_path(const ExportKey& key) const;
+  CheckpointFile& get_checkpoint_file(const ExportKey& key);
 
   std::string directory_;
   /// Only the gateway's user can enter it.
@@ -62,6 +65,8 @@ class LinuxHost final : public GatewayHost {
   proto::GatewayIdentity identity_;
   /// The start time of the process that created `state_directory_`.
   std::uint64_t creation_time_ = 0;
+  std::mutex checkpoint_mutex_;
+  std::map<ExportKey, CheckpointFile> checkpoint_files_;
   std::mutex address_mutex_;
   /// Orders the threads' maps: by founding, of which the first prevails, and then by epoch.
   std::pair<std::uint64_t, Epoch> address_rank_;

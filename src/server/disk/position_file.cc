@@ -1,8 +1,6 @@
 #include "server/disk/position_file.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -11,7 +9,8 @@
 
 #include "base/content_hash.h"
 #include "base/mutation.h"
-#include "io/file_descriptor.h"
+#include "io/file_stamp.h"
+#include "io/shared_file.h"
 
 namespace kobalt {
 namespace {
@@ -22,11 +21,10 @@ std::uint64_t get_incarnation_key(const proto::IncarnationEntry& entry) {
 }
 
 std::uint64_t compute_stamp(const FileDescriptor& file) {
-  struct stat status{};
-  std::ignore = ::fstat(file.get_number(), &status);
-  const std::array<std::uint64_t, 3> fields{status.st_ino,
-                                            static_cast<std::uint64_t>(status.st_ctim.tv_sec),
-                                            static_cast<std::uint64_t>(status.st_ctim.tv_nsec)};
+  const FileStamp stamp = read_file_stamp(file).value_or(FileStamp());
+  const std::array<std::uint64_t, 3> fields{stamp.inode,
+                                            static_cast<std::uint64_t>(stamp.change_time.tv_sec),
+                                            static_cast<std::uint64_t>(stamp.change_time.tv_nsec)};
   return compute_content_hash(std::as_bytes(std::span(fields))) | 1U;
 }
 
@@ -35,28 +33,24 @@ std::uint64_t compute_stamp(const FileDescriptor& file) {
 Result<std::shared_ptr<PositionFile>> PositionFile::map_file(const std::filesystem::path& path) {
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
-  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
-  const std::uint64_t previous_stamp = compute_stamp(file);
-  // On a full file system, an access to an unallocated page would raise SIGBUS.
-  if (!file.is_open() || ::fallocate(file.get_number(), 0, 0, sizeof(PositionFile)) != 0) {
-    return make_system_error(ErrorCode::kIoError, "cannot create " + path.string());
+  const Result<FileDescriptor> file = open_shared_file(path);
+  if (!file) {
+    return forward_error(file);
   }
-  void* address = ::mmap(nullptr, sizeof(PositionFile), PROT_READ | PROT_WRITE, MAP_SHARED,
-                         file.get_number(), 0);
-  if (address == MAP_FAILED) {
-    return make_system_error(ErrorCode::kIoError, "cannot map " + path.string());
+  const std::uint64_t previous_stamp = compute_stamp(*file);
+  Result<std::shared_ptr<PositionFile>> mapping = map_shared_file<PositionFile>(*file, path);
+  if (!mapping) {
+    return mapping;
   }
-  std::shared_ptr<PositionFile> position_file(
-      static_cast<PositionFile*>(address),
-      [](PositionFile* mapping) { ::munmap(mapping, sizeof(PositionFile)); });
+  PositionFile* position_file = mapping->get();
   // A store to a page that was swapped out would change the file's times, as the first one does.
-  std::ignore = ::mlock(address, sizeof(PositionFile));
+  std::ignore = ::mlock(position_file, sizeof(PositionFile));
   if (position_file->stamp_ != 0 && position_file->stamp_ != previous_stamp) {
     position_file->incarnation_key_ = 0;
   }
   position_file->stamp_ = previous_stamp;
-  position_file->stamp_ = compute_stamp(file);
-  return position_file;
+  position_file->stamp_ = compute_stamp(*file);
+  return mapping;
 }
 
 void PositionFile::start_incarnation(const proto::IncarnationEntry& entry) {
