@@ -139,12 +139,21 @@ def test_renamed_gateway_refuses_the_clients_of_its_former_name(cluster, short_t
 
 def test_address_is_stable_while_no_stale_client_has_it(cluster):
     uri = cluster.create_and_attach_volume(VOLUME_BYTES)
-    with start_client(uri) as try_write:
+    options = f"driver=nbd,server.type=unix,server.path={get_socket_path(uri)},reconnect-delay=120"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(["qemu-io", "--image-opts", options], **pipes) as client:
+
+        def try_write():
+            print(f"write -P {OLD_BLOCK[0]} 0 {BLOCK_BYTES}", file=client.stdin, flush=True)
+            return "wrote" in next(line for line in client.stdout if "ops" not in line)
+
+        assert try_write()
         cluster.run_kobalt("volume", "rename", "disk", "renamed")
         cluster.create_and_attach_volume(VOLUME_BYTES, "disk")
         cluster.kill_processes("gateway-1")
         cluster.start_processes("gateway-1")
         assert try_write()
+        client.kill()
     cluster.run_kobalt("volume", "detach", "renamed")
     assert cluster.query_json("volume", "info", "renamed")["address"] is None
     assert cluster.attach_volume("renamed") == uri

@@ -149,7 +149,9 @@ class AccessChecker {
       if (const auto endpoint = client.connection.lock(); endpoint && random_.generate_bool(0.5)) {
         endpoint->gate.release_client(client.id);
       } else if (endpoint) {
+        // The process may have been a proxy.
         endpoint->gate.record_close(client.id);
+        revoked_nodes_.insert(&node);
       }
       if (client.connection.expired() || client_kind_ != ClientKind::kVisible) {
         revoked_nodes_.insert(&node);

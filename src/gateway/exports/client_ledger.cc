@@ -142,7 +142,7 @@ proto::ClientReport ClientLedger::build_report() {
   forget_exited_processes();
   const proto::ClientRecords& clients = state_.clients();
   proto::ClientReport report;
-  report.set_has_running_process(!clients.processes().empty());
+  report.set_has_running_process(!clients.processes().empty() || clients.has_indirect_client());
   report.set_has_unknown_client(clients.tcp_connection_count() > 0 ||
                                 clients.complete_since_count() >
                                     state_.record().revocation_count());
@@ -155,9 +155,13 @@ bool ClientLedger::is_disposable() const {
 
 void ClientLedger::forget_exited_processes() {
   erase_records([&](const auto& record) {
-    return (record.open_count() == 0 || record.keeps_sockets() ||
-            is_mutated("token_ignore_passed_socket")) &&
-           !host_.is_running(record.process());
+    const bool is_proven = record.keeps_sockets() || is_mutated("token_ignore_passed_socket");
+    const bool has_ended =
+        (is_proven || record.open_count() == 0) && !host_.is_running(record.process());
+    if (has_ended && !is_proven) {
+      state_.mutable_clients()->set_has_indirect_client(true);
+    }
+    return has_ended;
   });
 }
 

@@ -6,8 +6,8 @@ namespace kobalt {
 
 /// Records which clients may still have an export's address. QEMU reconnects for as long as it
 /// runs, and an idle one only at its next request, so a record ends only with an explicit
-/// disconnect, or once both its connections and its process have ended. It refuses former clients
-/// only where the monitors could not change the address. See "Access tokens" in
+/// disconnect, or with the exit of a program that is known to be no proxy. It refuses former
+/// clients only where the monitors could not change the address. See "Access tokens" in
 /// docs/operate/gateway.md.
 ///
 /// It edits `state.clients`, which the caller saves before it acts on the result.

@@ -46,7 +46,8 @@ class GatewayHost {
 
   /// A zombie has exited. A process that cannot be seen counts as running.
   [[nodiscard]] virtual bool is_running(const proto::ProcessId& process) const = 0;
-  /// Returns whether the running process is a program that never passes a connection on.
+  /// Returns whether the running process is a program that neither passes a connection on
+  /// nor relays it.
   [[nodiscard]] virtual bool keeps_sockets(const proto::ProcessId& /*process*/) const {
     return false;
   }
