@@ -158,8 +158,10 @@ void ExportReconciler::drop_snapshot(const ExportKey& key, Callback<void> callba
   dispatcher_.run_operation(
       key,
       [key](ExportTable& exports, Callback<proto::ExportInfo> completion) {
-        exports.discard_saved_export(key);
-        completion(proto::ExportInfo());
+        exports.drop_snapshot(
+            key, [completion = std::move(completion)](const Result<void>& result) mutable {
+              completion(result.map([] { return proto::ExportInfo(); }));
+            });
       },
       [this, callback = std::move(callback)](const auto& result) mutable {
         has_pass_failed_ |= !result;

@@ -26,6 +26,8 @@ class ExportReconciler {
   [[nodiscard]] bool is_complete() const { return completion_ == nullptr; }
   /// Starts a pass if the exports keep differing from GatewayInstructions.attachment_digest.
   void compare_digest(std::uint64_t attachment_digest);
+  /// Follows an attach. A release of that export may cause the same difference as an earlier one.
+  void forget_difference() { difference_count_ = 0; }
 
  private:
   /// The name of each export that a pass checks.

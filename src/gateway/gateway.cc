@@ -214,6 +214,7 @@ void Gateway::attach_name(const proto::AttachExportRequest& request, Abandonment
         attach_target(*target, request,
                       [this, key, is_new, is_abandoned, callback = std::move(callback)](
                           const Result<proto::ExportInfo>& info) mutable {
+                        reconciler_.forget_difference();
                         if (info && is_new && is_abandoned()) {
                           dispatcher_.run_operation(key, std::bind_front(detach_if_exported, key),
                                                     std::move(callback));

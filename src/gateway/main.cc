@@ -64,6 +64,7 @@ Result<void> serve_until_signal(GatewayEnvironment& environment, const Arguments
     return forward_error(runtime);
   }
   LinuxEventLoop& loop = (*runtime)->get_loop();
+  environment.options.is_restricted = (*runtime)->get_credential().role == PeerRole::kGateway;
   MachineAgent agent(**runtime, "gateway " + name);
 
   // Declared before the threads, whose tasks refer to them.

@@ -455,12 +455,32 @@ void ExportTable::remove_export(ExportKey key, bool is_detached) {
   entry.mapped()->discard_state(is_detached);
 }
 
-void ExportTable::discard_saved_export(const ExportKey& key) {
-  for (const proto::LocalExport& state : host_.list_snapshot_exports()) {
-    if (get_export_key(state) == key && !has_export(key)) {
-      host_.remove_export(state);
+void ExportTable::drop_snapshot(const ExportKey& key, Callback<void> callback) {
+  if (!has_export(key)) {
+    for (const proto::LocalExport& state : host_.list_snapshot_exports()) {
+      if (get_export_key(state) == key) {
+        host_.remove_export(state);
+      }
     }
   }
+  if (!options_.is_restricted || !has_export(key) || exports_.at(key)->is_stopped()) {
+    callback({});
+    return;
+  }
+  // An attach may have completed since that answer.
+  find_target(monitors_, key, exports_.at(key)->get_state().name(),
+              [this, key, callback = std::move(callback)](const auto& target) mutable {
+                if (get_error_code(target) != ErrorCode::kNotFound) {
+                  callback(target.map([](const auto& /*info*/) {}));
+                  return;
+                }
+                if (Export& entry = *exports_.at(key); !entry.is_stopped()) {
+                  spdlog::info("volume {}: no longer serving", entry.get_state().name());
+                  entry.stop_serving();
+                  entry.discard_state(true);
+                }
+                callback({});
+              });
 }
 
 void ExportTable::suspend_exports(Task completion) {

@@ -46,8 +46,10 @@ class ExportTable {
     has_export(key) ? exports_.at(key)->flush_host_cache(std::move(callback)) : callback({});
   }
 
-  /// Removes the saved state of a snapshot, unless it is exported.
-  void discard_saved_export(const ExportKey& key);
+  /// Follows the monitors' answer that they know no such snapshot. Removes its saved state, unless
+  /// it is exported. A restricted gateway gets that answer after a forced detach too, so it stops
+  /// serving the snapshot. A later detach still succeeds.
+  void drop_snapshot(const ExportKey& key, Callback<void> callback);
 
   /// Stops serving, and ends each attachment cleanly with the volume reserved for this holder.
   /// `completion` runs when every attempt has ended.

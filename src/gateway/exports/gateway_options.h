@@ -18,6 +18,8 @@ struct GatewayOptions {
   std::string socket_directory;
   /// See GatewayReport.
   std::uint64_t crash_id = 0;
+  /// Whether its credential has the role `gateway`.
+  bool is_restricted = false;
 };
 
 }  // namespace kobalt
