@@ -29,24 +29,27 @@ class VhostDisk:
     """Raises ConnectionError once the gateway has closed the connection."""
 
     def __init__(self, descriptor: int) -> None:
-        self.socket = socket.socket(fileno=descriptor)
         self._kick, self._call = (os.fdopen(os.eventfd(0, os.EFD_NONBLOCK), "r+b", 0) for _ in "kc")
         self._poller = select.epoll()
-        for source in (self.socket, self._call):
-            self._poller.register(source, select.EPOLLIN)
+        self._poller.register(self._call, select.EPOLLIN)
         self._free_slots = list(range(QUEUE_SIZE // 2))
         self._pending: dict[int, tuple[int, bytearray, Completion]] = {}
         self._available_index = self._used_index = 0
-
-        self._config = self._query(GET_CONFIG, struct.pack("<III8x", 0, 8, 0))[12:]
-        self._send(SET_FEATURES, struct.pack("<Q", VERSION_1_FEATURE))
-        with os.fdopen(os.memfd_create("guest"), "r+b") as file:
-            file.truncate(MEMORY_BYTES)
-            self._memory = mmap.mmap(file.fileno(), MEMORY_BYTES)
-            table = struct.pack("<5Q", 1, 0, MEMORY_BYTES, 0, 0)
-            self._send(SET_MEMORY_TABLE, table, [file.fileno()])
+        self._memory_file = os.fdopen(os.memfd_create("guest"), "r+b")
+        self._memory_file.truncate(MEMORY_BYTES)
+        self._memory = mmap.mmap(self._memory_file.fileno(), MEMORY_BYTES)
         # Unlike the struct module, this view accesses an index with one instruction.
         self._fields = memoryview(self._memory).cast("H")
+        self.start_device(descriptor)
+
+    def start_device(self, descriptor: int) -> None:
+        """On a later connection, the gateway repeats the pending requests."""
+        self.socket = socket.socket(fileno=descriptor)
+        self._poller.register(self.socket, select.EPOLLIN)
+        self._config = self._query(GET_CONFIG, struct.pack("<III8x", 0, 8, 0))[12:]
+        self._send(SET_FEATURES, struct.pack("<Q", VERSION_1_FEATURE))
+        table = struct.pack("<5Q", 1, 0, MEMORY_BYTES, 0, 0)
+        self._send(SET_MEMORY_TABLE, table, [self._memory_file.fileno()])
         self._send(SET_QUEUE_SIZE, struct.pack("<II", 0, QUEUE_SIZE))
         self._send(
             SET_QUEUE_ADDRESSES, struct.pack("<5Q", 0, 0, USED_ADDRESS, AVAILABLE_ADDRESS, 0)

@@ -35,8 +35,10 @@ class SharedVolume final : public Volume {
     return attachment_ ? attachment_->may_be_fenced() || is_fence_unresolved() : !is_shared();
   }
   [[nodiscard]] bool has_other_writer_since(Generation generation) const override {
-    return (is_writer() ? volume_.previous_writer_generation() : volume_.writer_generation()) >
-           generation;
+    // A writer remains one, through any number of generations, until the next one takes over.
+    return is_writer() ? volume_.previous_writer_generation() != 0 &&
+                             volume_.writer_generation() > generation
+                       : !volume_.writer().empty() && volume_.generation() >= generation;
   }
 
   void read_data(std::uint64_t offset_bytes, std::uint32_t size_bytes,

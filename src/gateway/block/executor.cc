@@ -140,7 +140,9 @@ void Executor::finish_operation(OperationIterator operation, Result<GuestReply> 
 
 void Executor::submit_cancellable(OperationIterator operation, absl::FunctionRef<void()> submit) {
   volume_.submit_cancellable(
-      [operation] { return operation->source == nullptr || operation->source->is_closed(); },
+      [operation] {
+        return operation->source == nullptr || operation->source->is_cancelled(operation->request);
+      },
       [operation] { return operation->source != nullptr && operation->source->confirm_liveness(); },
       submit);
 }

@@ -56,9 +56,9 @@ class RequestSource {
   /// The source must release the request's cost. May submit requests, or remove and destroy the
   /// source.
   virtual void handle_completion(const GuestRequest& request, Result<GuestReply> reply) = 0;
-  /// Returns whether the client has gone, although the source has not been removed yet. May cost
-  /// system calls.
-  [[nodiscard]] virtual bool is_closed() const { return false; }
+  /// Returns whether `request` must not start, although the source has not been removed yet. May
+  /// cost system calls.
+  [[nodiscard]] virtual bool is_cancelled(const GuestRequest& /*request*/) const { return false; }
   /// See LivenessCheck. Must not remove the source.
   virtual bool confirm_liveness() { return true; }
 

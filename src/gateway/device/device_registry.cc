@@ -76,6 +76,7 @@ void remove_link_and_device(const std::string& identifier, std::uint32_t index) 
   const fs::path link_path = identifier.substr(std::min(identifier.find('/'), identifier.size()));
   if (std::error_code error; fs::read_symlink(link_path, error) == get_device_path(index)) {
     fs::remove(link_path, error);
+    fs::remove(get_write_log_path(link_path), error);
   }
   if (const Result<void> disconnected = disconnect_device(index); !disconnected) {
     spdlog::warn("{}", disconnected.error().message);
@@ -125,6 +126,12 @@ bool DeviceRegistry::has_claim(const std::string& identifier) const {
   return claims_.contains(identifier);
 }
 
+std::optional<std::uint32_t> DeviceRegistry::find_device(const std::string& identifier) const {
+  const auto devices = list_devices(identifier_prefix_);
+  const auto found = devices.find(identifier);
+  return found == devices.end() ? std::nullopt : std::optional(found->second);
+}
+
 Result<std::uint32_t> DeviceRegistry::connect_device(const DeviceSettings& settings, int socket) {
   return check_nbd_driver()
       .and_then([&] { return connect_or_create(settings, socket); })
@@ -140,11 +147,8 @@ Result<std::uint32_t> DeviceRegistry::connect_or_create(const DeviceSettings& se
   if (!has_claim(settings.identifier)) {
     return make_error(ErrorCode::kUnavailable, "the export has ended");
   }
-  const auto devices = list_devices(identifier_prefix_);
-  if (const auto found = devices.find(settings.identifier); found != devices.end()) {
-    return replace_device_socket(found->second, settings, socket).map([&] {
-      return found->second;
-    });
+  if (const std::optional<std::uint32_t> index = find_device(settings.identifier)) {
+    return replace_device_socket(*index, settings, socket).map([&] { return *index; });
   }
   // A program that has resolved an old link is then unlikely to find another volume there.
   const std::uint64_t hash = XXH64(settings.identifier.data(), settings.identifier.size(), 0);
@@ -165,10 +169,8 @@ Result<std::uint32_t> DeviceRegistry::connect_or_create(const DeviceSettings& se
 
 void DeviceRegistry::remove_device(const std::string& identifier) {
   const std::scoped_lock lock(driver_mutex_);
-  const auto devices = list_devices(identifier_prefix_);
-  if (const auto found = devices.find(identifier);
-      found != devices.end() && !has_claim(identifier)) {
-    remove_link_and_device(identifier, found->second);
+  if (const auto index = find_device(identifier); index && !has_claim(identifier)) {
+    remove_link_and_device(identifier, *index);
   }
 }
 
@@ -192,6 +194,15 @@ void DeviceRegistry::disconnect_unclaimed_devices() {
 }
 
 std::string get_device_path(std::uint32_t index) { return fmt::format("/dev/nbd{}", index); }
+
+std::string get_write_log_path(const std::string& link_path) { return link_path + ".writes"; }
+
+std::size_t count_in_flight_writes(std::uint32_t index) {
+  std::size_t read_count = 0;
+  std::size_t write_count = 0;
+  std::ifstream(get_sysfs_path(index) / "inflight") >> read_count >> write_count;
+  return write_count;
+}
 
 Result<void> grow_device(std::uint32_t index, const DeviceSettings& settings) {
   std::uint64_t sector_count = 0;

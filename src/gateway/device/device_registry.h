@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <stop_token>
 #include <string>
@@ -26,6 +27,8 @@ class DeviceRegistry {
   void remove_claim(const std::string& identifier);
   /// Whether disconnect_unclaimed_devices may have work.
   [[nodiscard]] bool needs_sweep() const { return needs_sweep_; }
+
+  [[nodiscard]] std::optional<std::uint32_t> find_device(const std::string& identifier) const;
 
   // These block. See nbd_driver.h.
 
@@ -51,6 +54,10 @@ class DeviceRegistry {
 };
 
 std::string get_device_path(std::uint32_t index);
+/// Returns the path of the nbd::WriteLog of the device that `link_path` leads to.
+std::string get_write_log_path(const std::string& link_path);
+/// Returns how many writes the kernel has sent on any socket, without having received the reply.
+std::size_t count_in_flight_writes(std::uint32_t index);
 /// Never shrinks the device. Blocks.
 Result<void> grow_device(std::uint32_t index, const DeviceSettings& settings);
 /// Fails with kInUse if the device or one of its partitions is mounted, or is part of another

@@ -87,6 +87,9 @@ void DeviceServer::stop_serving() {
   if (std::exchange(index_, std::nullopt)) {
     ::unlink(link_path_.c_str());
   }
+  if (!link_path_.empty()) {
+    ::unlink(get_write_log_path(link_path_).c_str());
+  }
   registry_.remove_claim(settings_.identifier);
   loop_.run_in_background(
       [&registry = registry_, identifier = settings_.identifier] {
@@ -153,10 +156,18 @@ bool DeviceServer::is_connected() const {
 // The kernel repeats or fails each unanswered request, so none has to complete.
 void DeviceServer::close_connection() {
   server_.remove_connections_if([](const nbd::Connection& /*connection*/) { return true; });
+  write_recovery_.reset();
 }
 
 Result<FileDescriptor> DeviceServer::open_connection() {
   close_connection();
+  Result<std::unique_ptr<WriteRecovery>> recovery = WriteRecovery::start_recovery(
+      loop_, get_write_log_path(link_path_), registry_.find_device(settings_.identifier),
+      volume_.get_generation(), [this] { server_.resume_inputs(); });
+  if (!recovery) {
+    return forward_error(recovery);
+  }
+  write_recovery_ = std::move(*recovery);
   std::array<int, 2> ends{-1, -1};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     return make_system_error(ErrorCode::kUnavailable, "cannot create a socket pair");
@@ -168,12 +179,15 @@ Result<FileDescriptor> DeviceServer::open_connection() {
   proto::NbdSession session;
   session.mutable_client()->mutable_process();
   session.set_size_bytes(std::numeric_limits<std::int64_t>::max());
-  session.set_write_generation(nbd::kUnstartedGeneration);
-  server_.resume_connection(std::move(stream), session);
+  session.set_write_generation(write_recovery_->get_log().get_repeated_generation());
+  server_.resume_connection(std::move(stream), session, &write_recovery_->get_log());
   return FileDescriptor(ends[1]);
 }
 
 void DeviceServer::finish_update(const Result<std::uint32_t>& index) {
+  if (index && write_recovery_) {
+    write_recovery_->mark_connected();
+  }
   const Result<void> result =
       state_ == State::kServing
           ? index.and_then([this](std::uint32_t value) { return publish_link(value); })

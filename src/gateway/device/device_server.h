@@ -4,6 +4,7 @@
 #include <stop_token>
 
 #include "base/lifetime.h"
+#include "gateway/device/write_recovery.h"
 #include "gateway/host/server_resources.h"
 #include "gateway/nbd/nbd_server.h"
 #include "io/linux_event_loop.h"
@@ -68,6 +69,8 @@ class DeviceServer final : public ExportServer, private ClientGate {
   std::vector<Callback<void>> readiness_callbacks_;
   /// Ends a running flush_host_cache.
   std::stop_source flush_stop_source_;
+  /// Belongs to the connection, which it outlives.
+  std::unique_ptr<WriteRecovery> write_recovery_;
   nbd::Server server_;
   Timer update_timer_;
   Lifetime lifetime_;

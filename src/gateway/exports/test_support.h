@@ -22,7 +22,7 @@ class MemoryVolume final : public Volume {
   [[nodiscard]] bool is_fenced() const override { return failure == ErrorCode::kFenced; }
   [[nodiscard]] bool may_be_fenced() const override { return !has_lease; }
   [[nodiscard]] bool has_other_writer_since(Generation generation) const override {
-    return other_writer_generation > generation;
+    return other_writer_generation != 0 && other_writer_generation >= generation;
   }
 
   void read_data(std::uint64_t offset_bytes, std::uint32_t size_bytes,

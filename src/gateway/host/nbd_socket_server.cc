@@ -59,6 +59,25 @@ nbd::OutputQuery make_output_query(const SocketStream& stream, const proto::Clie
   return [&stream] { return read_output_progress(stream); };
 }
 
+std::string read_arrived_bytes(const Stream& stream) {
+  const int socket = static_cast<const SocketStream&>(stream).get_descriptor();
+  int unread_bytes = 0;
+  ::ioctl(socket, SIOCINQ, &unread_bytes);
+  std::string bytes(unread_bytes, '\0');
+  std::size_t read_bytes = 0;
+  // One call returns the bytes of only one sender.
+  while (read_bytes < bytes.size()) {
+    const ssize_t size_bytes =
+        ::recv(socket, &bytes[read_bytes], bytes.size() - read_bytes, MSG_DONTWAIT);
+    if (size_bytes <= 0) {
+      break;
+    }
+    read_bytes += size_bytes;
+  }
+  bytes.resize(read_bytes);
+  return bytes;
+}
+
 /// For a stream that has closed, returns another socket whose peer has closed.
 FileDescriptor duplicate_socket(const SocketStream& stream) {
   if (stream.get_descriptor() >= 0) {
@@ -96,6 +115,7 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
     guest_watcher_.emplace(loop, state_, server_, volume, gate, [this] { keep_listener(); });
   }
   state_.clear_clients();
+  std::vector<nbd::SavedConnection> saved_connections;
   for (SuspendedConnection& connection : handoff_.take_connections(state_)) {
     if (connection.session.is_listener()) {
       inherited_listener_ = std::move(connection.socket);
@@ -103,8 +123,10 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
     }
     auto stream = make_stream(std::move(connection.socket), connection.session.client());
     auto query = make_output_query(*stream, connection.session.client());
-    server_.resume_connection(std::move(stream), connection.session, std::move(query));
+    saved_connections.push_back(
+        {std::move(stream), std::move(connection.session), std::move(query)});
   }
+  server_.resume_connections(std::move(saved_connections));
   schedule_silence_check();
 }
 
@@ -137,7 +159,7 @@ Result<void> NbdSocketServer::listen_on_tcp(const std::string& address,
 
 void NbdSocketServer::stop_serving() {
   close_listeners();
-  server_.close_connections();
+  server_.close_connections(read_arrived_bytes);
 }
 
 void NbdSocketServer::wait_for_final_writes(Task completion) {

@@ -20,6 +20,26 @@ std::size_t get_reply_cost_bytes(const Result<GuestReply>& reply) {
 
 }  // namespace
 
+std::optional<std::deque<ByteRange>> find_final_writes(ByteSpan input) {
+  std::deque<ByteRange> writes;
+  for (std::size_t offset_bytes = 0; offset_bytes + kRequestHeaderBytes <= input.size();) {
+    const Result<Request> request =
+        decode_request(input.subspan(offset_bytes, kRequestHeaderBytes));
+    if (!request) {
+      break;
+    }
+    if (request->command == Command::kDisconnect) {
+      return writes;
+    }
+    if (request->is_mutation()) {
+      writes.push_back({request->offset_bytes, request->size_bytes});
+    }
+    offset_bytes +=
+        kRequestHeaderBytes + (request->command == Command::kWrite ? request->size_bytes : 0);
+  }
+  return std::nullopt;
+}
+
 Connection::Connection(EventLoop& loop, std::unique_ptr<Stream> stream, proto::ClientId client,
                        OutputQuery query_output, ExportDescription description, Executor& executor,
                        ConnectionOwner& owner)
@@ -39,6 +59,11 @@ Connection::Connection(EventLoop& loop, std::unique_ptr<Stream> stream, proto::C
 
 Connection::~Connection() {
   executor_.remove_source(*this);
+  for (const PendingWrite& write : pending_writes_) {
+    if (write.write_id) {
+      owner_.get_write_order().remove_write(*write.write_id);
+    }
+  }
   release_bytes(charged_bytes_ - executing_bytes_);
 }
 
@@ -50,7 +75,8 @@ void Connection::start_handshake() {
   handshake_timer_.start(kHandshakeTimeout, [this] { owner_.remove_connection(*this); });
 }
 
-void Connection::resume_session(const proto::NbdSession& session) {
+void Connection::restore_session(const proto::NbdSession& session, WriteLog* write_log) {
+  write_log_ = write_log;
   description_.size_bytes = session.size_bytes();
   is_in_use_ = true;
   features_ = {session.has_structured_replies(), session.has_allocation_context(),
@@ -63,12 +89,26 @@ void Connection::resume_session(const proto::NbdSession& session) {
   open_generation_ = session.open_generation();
   is_passed_on_ = session.is_passed_on();
   if (session.is_overtaken()) {
-    overtaking_writes_.add_write(OvertakingWrites::kWholeVolume, probe_.query_output());
+    overtaking_writes_.add_request(OvertakingRequests::kWholeVolume, probe_.query_output());
+  }
+  if (session.is_overtaken_by_read()) {
+    overtaking_reads_.add_request(OvertakingRequests::kWholeVolume, probe_.query_output());
+  }
+  if (const ByteSpan input = to_byte_span(session.input()); !input.empty()) {
+    backlog_.assign(input.begin(), input.end());
+    stream_->set_receive_paused(true);
   }
   poll_peer_close();
-  is_resuming_ = true;
-  handle_bytes(to_byte_span(session.input()));
-  is_resuming_ = false;
+}
+
+void Connection::accept_final_input(ByteSpan unread_input) {
+  backlog_.insert(backlog_.end(), unread_input.begin(), unread_input.end());
+  scan_for_disconnect();
+  if (has_disconnected_) {
+    stream_->set_receive_paused(true);
+    mark_peer_closed();
+    drain_timer_.start({}, [this] { resume_input(); });
+  }
 }
 
 void Connection::suspend_session() {
@@ -99,7 +139,9 @@ std::optional<proto::NbdSession> Connection::save_session() const {
   }
   session.set_open_generation(open_generation_);
   session.set_is_passed_on(is_passed_on_);
+  session.set_has_peer_closed(has_peer_closed_);
   session.set_is_overtaken(!overtaking_writes_.is_empty());
+  session.set_is_overtaken_by_read(!overtaking_reads_.is_empty());
   session.set_reply_prefix_bytes(writer_.get_prefix_bytes());
   StringWriter input(*session.mutable_input());
   executor_.visit_pending_requests(*this, [&](const GuestRequest& request, const Buffer& payload) {
@@ -119,9 +161,10 @@ void Connection::append_unparsed_input(std::string& input) const {
   input += to_string_view(ByteSpan(backlog_).subspan(backlog_offset_bytes_));
 }
 
-void Connection::record_unix_write(ByteRange range) {
+void Connection::record_unix_request(const GuestRequest& request) {
   if (probe_.is_enabled() && is_admitted() && !has_peer_closed_) {
-    overtaking_writes_.add_write(range, probe_.query_output());
+    (request.is_mutation() ? overtaking_writes_ : overtaking_reads_)
+        .add_request({request.offset_bytes, request.size_bytes}, probe_.query_output());
   }
 }
 
@@ -152,23 +195,9 @@ void Connection::mark_peer_closed() {
 void Connection::scan_for_disconnect() {
   std::string input;
   append_unparsed_input(input);
-  std::deque<ByteRange> writes;
-  for (std::size_t offset_bytes = 0; offset_bytes + kRequestHeaderBytes <= input.size();) {
-    const Result<Request> request =
-        decode_request(to_byte_span(input).subspan(offset_bytes, kRequestHeaderBytes));
-    if (!request) {
-      return;
-    }
-    if (request->command == Command::kDisconnect) {
-      has_disconnected_ = true;
-      unstarted_writes_ = std::move(writes);
-      return;
-    }
-    if (request->is_mutation()) {
-      writes.push_back({request->offset_bytes, request->size_bytes});
-    }
-    offset_bytes +=
-        kRequestHeaderBytes + (request->command == Command::kWrite ? request->size_bytes : 0);
+  if (auto writes = find_final_writes(to_byte_span(input))) {
+    has_disconnected_ = true;
+    unstarted_writes_ = std::move(*writes);
   }
 }
 
@@ -178,7 +207,7 @@ bool Connection::has_final_write(ByteRange range) const {
       overlaps_range({request_.offset_bytes, request_.size_bytes})) {
     return true;
   }
-  return (has_peer_closed_ || is_tcp()) &&
+  return (has_peer_closed_ || has_disconnected_ || is_tcp()) &&
          (std::ranges::any_of(pending_writes_, overlaps_range, &PendingWrite::range) ||
           std::ranges::any_of(unstarted_writes_, overlaps_range));
 }
@@ -189,18 +218,18 @@ void Connection::poll_peer_closes_once() {
   }
 }
 
-bool Connection::is_closed() const {
+bool Connection::is_cancelled(const GuestRequest& request) const {
   // On TCP, a probe distinguishes a close from a shutdown of the sending side.
   return (has_other_writer_since_close() &&
           (drops_replies_ || (!probe_.is_enabled() && stream_->is_peer_closed()))) ||
          (are_repeated_writes_stale() &&
-          std::ranges::any_of(pending_writes_, &PendingWrite::is_repeated));
+          std::ranges::any_of(pending_writes_, [&](const PendingWrite& write) {
+            return write.is_repeated && write.matches_request(request);
+          }));
 }
 
 bool Connection::has_other_writer_since_close() const {
-  // A writer of `open_generation_` itself counts, because it may have continued after the close.
-  return executor_.get_volume().has_other_writer_since(std::max<Generation>(open_generation_, 1) -
-                                                       1);
+  return executor_.get_volume().has_other_writer_since(open_generation_);
 }
 
 void Connection::update_open_generation() {
@@ -227,6 +256,9 @@ bool Connection::confirm_liveness() {
   for (PendingWrite& write : pending_writes_) {
     write.generation = std::min(write.generation, generation);
   }
+  if (write_log_ != nullptr) {
+    write_log_->record_start(generation);
+  }
   return true;
 }
 
@@ -240,12 +272,16 @@ bool Connection::probe_client(Generation generation) {
     probe_.mark_confirmed(generation);
     return true;
   }
+  fail_unconfirmed_client();
+  return false;
+}
+
+void Connection::fail_unconfirmed_client() {
   if (std::exchange(state_, State::kFailed) != State::kFailed) {
     spdlog::warn("volume {}: closing an NBD connection: cannot confirm that its client is alive",
                  description_.name);
     memory_timer_.schedule_retry([this] { resume_input(); });
   }
-  return false;
 }
 
 void Connection::handle_bytes(ByteSpan bytes) {
@@ -290,9 +326,13 @@ void Connection::handle_completion(const GuestRequest& block_request, Result<Gue
   const std::size_t cost_bytes = block_request.get_cost_bytes();
   executing_bytes_ -= cost_bytes;
   if (block_request.is_mutation()) {
-    // Writes with equal ranges are all marked, so any of them may be removed.
-    const ByteRange range{block_request.offset_bytes, block_request.size_bytes};
-    pending_writes_.erase(std::ranges::find(pending_writes_, range, &PendingWrite::range));
+    const auto write = std::ranges::find_if(pending_writes_, [&](const PendingWrite& pending) {
+      return pending.matches_request(block_request);
+    });
+    if (write->write_id) {
+      owner_.get_write_order().remove_write(*write->write_id);
+    }
+    pending_writes_.erase(write);
   }
   update_open_generation();
   if (drops_replies_) {
@@ -311,9 +351,10 @@ void Connection::send_reply(const Request& request, Result<GuestReply> reply,
                             std::size_t cost_bytes) {
   const std::size_t reply_cost_bytes = std::min(cost_bytes, get_reply_cost_bytes(reply));
   release_bytes(cost_bytes - reply_cost_bytes);
-  unsent_replies_.add_reply(
-      kSimpleReplyBytes - writer_.get_prefix_bytes() + (reply ? reply->data.size() : 0),
-      reply_cost_bytes);
+  record_reply(reply ? reply->data.size() : 0, reply_cost_bytes);
+  if (write_log_ != nullptr && request.is_mutation()) {
+    write_log_->record_reply(to_block_request(request), unsent_replies_.get_added_count());
+  }
   if (!reply) {
     writer_.send_error(request, to_request_error(reply.error()));
   } else if (request.command == Command::kRead) {
@@ -323,6 +364,11 @@ void Connection::send_reply(const Request& request, Result<GuestReply> reply,
   } else {
     writer_.send_success(request);
   }
+}
+
+void Connection::record_reply(std::size_t data_bytes, std::size_t cost_bytes) {
+  unsent_replies_.add_reply(kSimpleReplyBytes - writer_.get_prefix_bytes() + data_bytes,
+                            cost_bytes);
 }
 
 void Connection::consume_bytes(ByteSpan& input) {
@@ -409,11 +455,12 @@ bool Connection::charge_request() {
   const GuestRequest block_request = to_block_request(request_);
   const std::size_t cost_bytes = block_request.get_cost_bytes();
   poll_peer_closes_once();
-  // A write that another connection repeats after this one could revert it.
+  const ByteRange range{request_.offset_bytes, request_.size_bytes};
   const bool must_wait =
       !has_repeated_requests() &&
-      ((block_request.is_mutation() && (is_resuming_ || owner_.has_repeated_requests())) ||
-       owner_.must_wait_for_predecessor(*this, {request_.offset_bytes, request_.size_bytes}));
+      ((block_request.is_mutation() &&
+        (owner_.has_repeated_requests() || owner_.get_write_order().must_defer(range))) ||
+       owner_.must_wait_for_predecessor(*this, range));
   if (owner_.has_draining_connection() || must_wait ||
       !executor_.get_memory().try_charge(cost_bytes)) {
     memory_timer_.schedule_retry([this] { resume_input(); });
@@ -421,8 +468,8 @@ bool Connection::charge_request() {
   }
   memory_timer_.record_success();
   charged_bytes_ += cost_bytes;
-  if (block_request.is_mutation() && !is_tcp()) {
-    owner_.record_unix_write({request_.offset_bytes, request_.size_bytes});
+  if (!is_tcp()) {
+    owner_.record_unix_request(block_request);
   }
   if (request_.command == Command::kWrite && request_.size_bytes > 0) {
     state_ = State::kWritePayload;
@@ -433,26 +480,34 @@ bool Connection::charge_request() {
   return try_dispatch_request();
 }
 
-bool Connection::is_request_overtaken() {
-  if (overtaking_writes_.is_empty() || !request_.is_mutation()) {
-    return false;
-  }
-  overtaking_writes_.remove_confirmed(probe_.query_output());
-  return overtaking_writes_.overlaps_range({request_.offset_bytes, request_.size_bytes});
-}
-
 bool Connection::try_dispatch_request() {
-  const bool is_overtaken = is_request_overtaken();
-  if (!is_overtaken || drops_replies_ || !probe_.is_enabled()) {
-    dispatch_request(is_overtaken);
+  const bool may_be_overtaken =
+      request_.is_mutation() && !(overtaking_writes_.is_empty() && overtaking_reads_.is_empty());
+  if (!may_be_overtaken) {
+    dispatch_request(false);
     return true;
   }
-  // If no prefix byte is left, a request is unanswered, whose reply serves as the probe.
-  if (overtaking_writes_.needs_probe({request_.offset_bytes, request_.size_bytes},
-                                     probe_.query_output())) {
-    writer_.send_prefix_byte();
+  const OutputProgress progress = probe_.query_output();
+  // The probes are chosen once, because no overlapping request starts while this one waits.
+  if (state_ != State::kAwaitingProbe) {
+    const ByteRange range{request_.offset_bytes, request_.size_bytes};
+    write_confirmation_bytes_ = overtaking_writes_.find_confirmation_bytes(range, progress);
+    read_confirmation_bytes_ = overtaking_reads_.find_confirmation_bytes(range, progress);
   }
-  state_ = State::kAwaitingProbe;
+  const std::uint64_t required_bytes =
+      std::max(write_confirmation_bytes_, read_confirmation_bytes_);
+  if (progress.acknowledged_bytes >= required_bytes || drops_replies_ || !probe_.is_enabled()) {
+    // A write before NBD_CMD_DISC is refused only if it could revert data.
+    dispatch_request(progress.acknowledged_bytes < write_confirmation_bytes_);
+    return true;
+  }
+  const bool is_first_attempt =
+      std::exchange(state_, State::kAwaitingProbe) != State::kAwaitingProbe;
+  // If no prefix byte is left, the reply to a running request serves as the probe.
+  if (!progress.has_untransmitted_bytes && progress.transmitted_bytes < required_bytes &&
+      !writer_.send_prefix_byte() && is_first_attempt && executing_bytes_ == 0) {
+    fail_unconfirmed_client();
+  }
   memory_timer_.schedule_retry([this] { resume_input(); });
   return false;
 }
@@ -469,27 +524,63 @@ void Connection::dispatch_request(bool is_overtaken) {
   if (request_.is_mutation() && !unstarted_writes_.empty()) {
     unstarted_writes_.pop_front();
   }
-  const auto refuse_write = [&](const char* reason) {
-    error = {ErrorValue::kIoError, reason};
-    spdlog::warn("volume {}: not writing at offset_bytes={}: {}", description_.name,
-                 request_.offset_bytes, reason);
-  };
-  const bool is_unreachable = drops_replies_ || (has_peer_closed_ && !is_tcp());
+  if (is_overtaken) {
+    error = refuse_write(request_,
+                         "a write on the Unix socket may have followed this connection's close");
+  }
+  if (!error && write_log_ != nullptr && request_.is_mutation()) {
+    // A deferred write must not use the memory of the repeated one that it waits for. The kernel's
+    // queue depth bounds their number.
+    release_bytes(block_request.get_cost_bytes());
+    write_log_->add_write(block_request, std::move(payload));
+    start_logged_writes();
+  } else {
+    start_request(request_, std::move(payload), is_repeated, std::move(error));
+  }
+}
+
+void Connection::start_logged_writes() {
+  while (const GuestRequest* request = write_log_->find_ready_request()) {
+    if (!executor_.get_memory().try_charge(request->get_cost_bytes())) {
+      memory_timer_.schedule_retry([this] { resume_input(); });
+      return;
+    }
+    charged_bytes_ += request->get_cost_bytes();
+    WriteLog::Write write = write_log_->take_ready_write();
+    start_request(from_block_request(write.request), std::move(write.payload), write.is_repeated,
+                  std::nullopt);
+  }
+}
+
+RequestError Connection::refuse_write(const Request& request, const char* reason) const {
+  spdlog::warn("volume {}: not writing at offset_bytes={}: {}", description_.name,
+               request.offset_bytes, reason);
+  return {ErrorValue::kIoError, reason};
+}
+
+void Connection::start_request(const Request& request, Buffer payload, bool is_repeated,
+                               std::optional<RequestError> error) {
+  const GuestRequest block_request = to_block_request(request);
+  const bool is_logged = !error && write_log_ != nullptr && request.is_mutation();
+  const bool is_unreachable =
+      drops_replies_ || (has_peer_closed_ && !is_tcp() && stream_->is_peer_closed());
   if (block_request.is_mutation() && ((is_repeated && are_repeated_writes_stale()) ||
                                       (is_unreachable && has_other_writer_since_close()))) {
-    refuse_write("another gateway wrote to the volume during this write");
-  } else if (is_overtaken) {
-    refuse_write("a write on the Unix socket may have followed this connection's close");
+    error = refuse_write(request, "another gateway wrote to the volume during this write");
   }
   if (drops_replies_ && (error || !block_request.is_mutation())) {
     release_bytes(block_request.get_cost_bytes());
     return;
   }
-  if (!error && (request_.command != Command::kFlush || executor_.get_volume().may_be_fenced())) {
+  if (!error && (request.command != Command::kFlush || executor_.get_volume().may_be_fenced())) {
     if (block_request.is_mutation()) {
       const ByteRange range{block_request.offset_bytes, block_request.size_bytes};
-      pending_writes_.push_back({range, owner_.mark_overlapped_writes(range), is_repeated,
+      pending_writes_.push_back({range, request.cookie, owner_.mark_overlapped_writes(range),
+                                 is_repeated,
                                  is_repeated ? repeated_write_generation_ : kUnstartedGeneration});
+      if (is_repeated && !is_logged) {
+        pending_writes_.back().write_id = owner_.get_write_order().add_write(range);
+      }
     }
     executing_bytes_ += block_request.get_cost_bytes();
     executor_.submit_request(*this, block_request, std::move(payload));
@@ -499,9 +590,11 @@ void Connection::dispatch_request(bool is_overtaken) {
     error = {ErrorValue::kIoError, "a later attachment of the volume fenced this one"};
   }
   // A flush has no work, because every write that has been answered is durable already.
-  unsent_replies_.add_reply(kSimpleReplyBytes - writer_.get_prefix_bytes(),
-                            block_request.get_cost_bytes());
-  error ? writer_.send_error(request_, *error) : writer_.send_success(request_);
+  record_reply(0, block_request.get_cost_bytes());
+  if (is_logged) {
+    write_log_->record_reply(block_request, unsent_replies_.get_added_count());
+  }
+  error ? writer_.send_error(request, *error) : writer_.send_success(request);
 }
 
 void Connection::release_sent_replies() {
@@ -509,6 +602,9 @@ void Connection::release_sent_replies() {
   if (cost_bytes > 0) {
     has_client_progressed_ = true;
     release_bytes(cost_bytes);
+  }
+  if (write_log_ != nullptr) {
+    write_log_->remove_answered_writes(unsent_replies_.get_sent_count());
   }
 }
 
@@ -541,6 +637,9 @@ bool Connection::has_ended() const {
 
 void Connection::resume_input() {
   release_sent_replies();
+  if (write_log_ != nullptr && !is_suspended_ && !has_peer_closed_) {
+    start_logged_writes();
+  }
   if (is_draining_input()) {
     scan_for_disconnect();
     stream_->set_receive_paused(has_disconnected_ || is_suspended_);

@@ -3,7 +3,6 @@
 #include <array>
 #include <cstddef>
 #include <deque>
-#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
@@ -15,17 +14,15 @@
 #include "gateway/block/executor.h"
 #include "gateway/nbd/nbd_handshake.h"
 #include "gateway/nbd/nbd_liveness_probe.h"
-#include "gateway/nbd/nbd_overtaking_writes.h"
+#include "gateway/nbd/nbd_overtaking_requests.h"
 #include "gateway/nbd/nbd_reply_writer.h"
 #include "gateway/nbd/nbd_session.pb.h"
 #include "gateway/nbd/nbd_unsent_replies.h"
+#include "gateway/nbd/nbd_write_log.h"
 #include "io/network.h"
 #include "io/timer.h"
 
 namespace kobalt::nbd {
-
-/// Stands for the generation of a write that no attachment has started.
-inline constexpr Generation kUnstartedGeneration = std::numeric_limits<Generation>::max();
 
 /// A connection starts no request while its pending requests and unsent replies cost this much.
 inline constexpr std::size_t kConnectionBudgetBytes = 64U << 20;
@@ -34,6 +31,9 @@ inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(30);
 inline constexpr Duration kStallTimeout = std::chrono::seconds(5);
 
 class Connection;
+
+/// Returns the ranges of the writes before NBD_CMD_DISC, or nothing if `input` has no such request.
+std::optional<std::deque<ByteRange>> find_final_writes(ByteSpan input);
 
 /// Receives the events of connections.
 class ConnectionOwner {
@@ -51,12 +51,14 @@ class ConnectionOwner {
   virtual bool must_wait_for_predecessor(const Connection& connection, ByteRange range) = 0;
   /// Calls Connection::mark_overlapped_writes on each connection. Returns whether any marked one.
   virtual bool mark_overlapped_writes(ByteRange range) = 0;
-  /// Calls Connection::record_unix_write on each connection.
-  virtual void record_unix_write(ByteRange range) = 0;
+  /// Calls Connection::record_unix_request on each connection.
+  virtual void record_unix_request(const GuestRequest& request) = 0;
   /// Returns whether Connection::has_repeated_requests holds for any connection.
   [[nodiscard]] virtual bool has_repeated_requests() const = 0;
   /// Returns whether Connection::is_draining_input holds for any connection.
   [[nodiscard]] virtual bool has_draining_connection() const = 0;
+  /// Has the repeated writes of all connections that have no WriteLog.
+  virtual WriteOrder& get_write_order() = 0;
   /// Must destroy the connection.
   virtual void remove_connection(const Connection& connection) = 0;
 };
@@ -76,8 +78,14 @@ class Connection final : private StreamHandler, private RequestSource {
   ~Connection() override;
 
   void start_handshake();
-  /// Continues from a result of save_session. May destroy this object.
-  void resume_session(const proto::NbdSession& session);
+  /// Continues from a result of save_session, but starts no request before resume_input. A kernel
+  /// device has a `write_log`, which outlives this object.
+  void restore_session(const proto::NbdSession& session, WriteLog* write_log);
+  /// Ends the handling of every event, because it may destroy this object.
+  void resume_input();
+  /// Looks for NBD_CMD_DISC in the input, of which `unread_input` is the rest. If there is one, the
+  /// connection counts as closed by its client, but still sends replies.
+  void accept_final_input(ByteSpan unread_input);
 
   /// Stops reading requests for good. The pending ones are still answered.
   void suspend_session();
@@ -86,14 +94,16 @@ class Connection final : private StreamHandler, private RequestSource {
   [[nodiscard]] std::optional<proto::NbdSession> save_session() const;
   /// Marks the pending writes that overlap a new write of `range`. Returns whether there are any.
   bool mark_overlapped_writes(ByteRange range);
-  /// See OvertakingWrites.
-  void record_unix_write(ByteRange range);
+  /// See OvertakingRequests.
+  void record_unix_request(const GuestRequest& request);
   /// Whether a request that an earlier gateway had started has not been started again.
   [[nodiscard]] bool has_repeated_requests() const { return repeated_request_count_ > 0; }
 
   /// Notices a close that precedes the end of the input. On TCP, a shutdown of the client's sending
   /// side counts too.
   void poll_peer_close();
+  /// Advances `open_generation_` for a client on a Unix socket.
+  void update_open_generation();
   [[nodiscard]] bool has_peer_closed() const { return has_peer_closed_; }
   /// Whether the rest of the input is being read, which shows if the writes must take effect.
   [[nodiscard]] bool is_draining_input() const { return has_peer_closed_ && !has_disconnected_; }
@@ -132,7 +142,7 @@ class Connection final : private StreamHandler, private RequestSource {
     /// `request_` waits for its cost to be charged.
     kAwaitingMemory,
     kWritePayload,
-    /// `request_` is complete, and waits while OvertakingWrites may follow its client's close.
+    /// `request_` is complete, and waits while OvertakingRequests may follow its client's close.
     kAwaitingProbe,
     /// The client ended the session. The pending requests are still answered.
     kDisconnecting,
@@ -142,12 +152,20 @@ class Connection final : private StreamHandler, private RequestSource {
   /// An unanswered mutation.
   struct PendingWrite {
     ByteRange range;
+    std::uint64_t cookie = 0;
     /// Another write of some of these bytes was pending at the same time.
     bool is_overlapped = false;
     /// Whether an earlier gateway process may have started it.
     bool is_repeated = false;
     /// The first one in which it may have started.
     Generation generation = 0;
+    /// Set while it is in ConnectionOwner::get_write_order.
+    std::optional<WriteOrder::WriteId> write_id;
+
+    [[nodiscard]] bool matches_request(const GuestRequest& request) const {
+      return cookie == request.source_tag &&
+             range == ByteRange{request.offset_bytes, request.size_bytes};
+    }
   };
 
   void handle_bytes(ByteSpan bytes) override;
@@ -155,7 +173,7 @@ class Connection final : private StreamHandler, private RequestSource {
   void handle_close(const Error& error) override;
   void handle_drain() override;
   void handle_completion(const GuestRequest& block_request, Result<GuestReply> reply) override;
-  [[nodiscard]] bool is_closed() const override;
+  [[nodiscard]] bool is_cancelled(const GuestRequest& request) const override;
   /// Whether the repeated writes could revert one of the other side of a migration.
   [[nodiscard]] bool are_repeated_writes_stale() const;
   /// Whether the writes of a closed connection could do so.
@@ -163,8 +181,7 @@ class Connection final : private StreamHandler, private RequestSource {
   bool confirm_liveness() override;
   /// Returns whether the client is known to have been alive in `generation`.
   bool probe_client(Generation generation);
-  /// Advances `open_generation_` for a client on a Unix socket.
-  void update_open_generation();
+  void fail_unconfirmed_client();
 
   void mark_peer_closed();
   /// Sets `has_disconnected_` and `unstarted_writes_` if NBD_CMD_DISC is in the unparsed input.
@@ -183,16 +200,20 @@ class Connection final : private StreamHandler, private RequestSource {
   void expect_request_header();
   void handle_request_header();
   bool charge_request();
-  bool is_request_overtaken();
   /// Returns false while `request_` waits for a probe.
   bool try_dispatch_request();
   void dispatch_request(bool is_overtaken);
+  /// Starts the writes that `write_log_` no longer defers.
+  void start_logged_writes();
+  /// Answers or submits a request whose cost is charged.
+  void start_request(const Request& request, Buffer payload, bool is_repeated,
+                     std::optional<RequestError> error);
+  [[nodiscard]] RequestError refuse_write(const Request& request, const char* reason) const;
+  void record_reply(std::size_t data_bytes, std::size_t cost_bytes);
   void send_reply(const Request& request, Result<GuestReply> reply, std::size_t cost_bytes);
   void release_sent_replies();
   void release_bytes(std::size_t size_bytes);
   void check_stall();
-  /// Ends the handling of every event, because it may destroy this object.
-  void resume_input();
 
   std::unique_ptr<Stream> stream_;
   proto::ClientId client_;
@@ -219,7 +240,12 @@ class Connection final : private StreamHandler, private RequestSource {
   SessionFeatures features_;
   ReplyWriter writer_;
   LivenessProbe probe_;
-  OvertakingWrites overtaking_writes_;
+  OvertakingRequests overtaking_writes_;
+  OvertakingRequests overtaking_reads_;
+  /// In State::kAwaitingProbe, the results of their find_confirmation_bytes for `request_`.
+  std::uint64_t write_confirmation_bytes_ = 0;
+  std::uint64_t read_confirmation_bytes_ = 0;
+  WriteLog* write_log_ = nullptr;
 
   std::array<std::byte, kRequestHeaderBytes> header_{};
   Request request_;
@@ -242,8 +268,6 @@ class Connection final : private StreamHandler, private RequestSource {
   std::uint32_t repeated_request_count_ = 0;
   /// See NbdSession.write_generation.
   Generation repeated_write_generation_ = 0;
-  /// The other connections of the earlier gateway may not exist yet.
-  bool is_resuming_ = false;
   UnsentReplies unsent_replies_;
   MemoryRetryTimer memory_timer_;
   Timer drain_timer_;

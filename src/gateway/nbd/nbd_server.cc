@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <utility>
 
 namespace kobalt::nbd {
@@ -40,13 +41,45 @@ void Server::accept_connection(std::unique_ptr<Stream> stream, const proto::Clie
   }
 }
 
-void Server::resume_connection(std::unique_ptr<Stream> stream, const proto::NbdSession& session,
-                               OutputQuery query_output) {
-  if (Connection* connection =
-          add_connection(std::move(stream), session.client(), std::move(query_output))) {
-    schedule_process_check(kMinProcessCheckDelay);
-    connection->resume_session(session);
+void Server::resume_connections(std::vector<SavedConnection> connections) {
+  // A connection is restored, and its close is recorded, after those that ended earlier.
+  std::multimap<int, SavedConnection*> by_end;
+  for (SavedConnection& saved : connections) {
+    const bool has_disconnected =
+        find_final_writes(to_byte_span(saved.session.input())).has_value();
+    by_end.emplace(saved.session.has_peer_closed() ? 0 : 2 - int{has_disconnected}, &saved);
   }
+  for (const auto& [rank, saved] : by_end) {
+    restore_connection(std::move(*saved), nullptr);
+  }
+  resume_inputs();
+}
+
+void Server::resume_connection(std::unique_ptr<Stream> stream, const proto::NbdSession& session,
+                               WriteLog* write_log) {
+  restore_connection({std::move(stream), session}, write_log);
+  resume_inputs();
+}
+
+void Server::restore_connection(SavedConnection saved, WriteLog* write_log) {
+  if (Connection* connection = add_connection(std::move(saved.stream), saved.session.client(),
+                                              std::move(saved.query_output))) {
+    schedule_process_check(kMinProcessCheckDelay);
+    connection->restore_session(saved.session, write_log);
+  }
+}
+
+void Server::resume_inputs() {
+  // Each call may reorder the list, but destroys no other connection than its own.
+  std::ranges::for_each(list_connections(), &Connection::resume_input);
+}
+
+std::vector<Connection*> Server::list_connections() {
+  std::vector<Connection*> connections;
+  for (Connection& connection : connections_) {
+    connections.push_back(&connection);
+  }
+  return connections;
 }
 
 void Server::mark_passed_on(const Stream& stream) {
@@ -70,8 +103,15 @@ std::size_t Server::get_receive_limit(const Stream& stream) const {
                                           : missing_bytes + kMinReceiveBytes;
 }
 
-void Server::close_connections() {
+void Server::close_connections(absl::FunctionRef<std::string(const Stream&)> read_input) {
   poll_all_connections();
+  // A client may be waiting for the gateway's close, with an NBD_CMD_DISC that is not parsed yet.
+  for (Connection* connection : list_connections()) {
+    if (connection->is_admitted() && !connection->has_peer_closed() &&
+        !connection->has_disconnected()) {
+      connection->accept_final_input(to_byte_span(read_input(connection->get_stream())));
+    }
+  }
   for (Connection& connection : connections_) {
     connection.mark_awaited();
     if (connection.has_peer_closed() || connection.has_disconnected()) {
@@ -153,6 +193,7 @@ void Server::remove_connections_if(absl::FunctionRef<bool(const Connection&)> pr
 void Server::schedule_process_check(Duration delay) {
   process_check_timer_.start(delay, [this, delay] {
     for (Connection& connection : connections_) {
+      connection.update_open_generation();
       // In this order, because a process closes its own sockets before it has exited.
       if (connection.belongs_to_process() && gate_.has_exited(connection.get_client()) &&
           !connection.get_stream().is_peer_closed()) {
@@ -212,9 +253,9 @@ bool Server::must_wait_for_predecessor(const Connection& connection, ByteRange r
   return false;
 }
 
-void Server::record_unix_write(ByteRange range) {
+void Server::record_unix_request(const GuestRequest& request) {
   for (Connection& connection : connections_) {
-    connection.record_unix_write(range);
+    connection.record_unix_request(request);
   }
 }
 

@@ -20,6 +20,13 @@ inline constexpr std::ptrdiff_t kMaxTcpHandshakeCount = 16;
 /// A stream delivers at most this much at once. See also Server::get_receive_limit.
 inline constexpr std::size_t kReceiveBufferBytes = 256U << 10;
 
+struct SavedConnection {
+  std::unique_ptr<Stream> stream;
+  proto::NbdSession session;
+  /// See Server::accept_connection.
+  OutputQuery query_output;
+};
+
 /// Exports one volume. No write from a connection that its client has closed takes effect after
 /// an overlapping request that was sent after that close. The writes that precede NBD_CMD_DISC take
 /// effect even so, and such a request waits for them.
@@ -31,13 +38,19 @@ class Server final : private ConnectionOwner {
   /// `volume` must run no callback after this object is destroyed. The references outlive it.
   Server(EventLoop& loop, Volume& volume, ClientGate& gate, std::string volume_name,
          MemoryPool& request_memory);
+  ~Server() override { connections_.clear(); }
 
   /// `query_output` is for a TCP connection. See LivenessProbe.
   void accept_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
                          OutputQuery query_output = {});
-  /// Continues a session that the gate has admitted in an earlier process.
+  /// Continues the sessions that the gate has admitted in an earlier process, in the order of its
+  /// get_connections. No request starts before all of them exist.
+  void resume_connections(std::vector<SavedConnection> connections);
+  /// Continues one session. See Connection::restore_session for `write_log`.
   void resume_connection(std::unique_ptr<Stream> stream, const proto::NbdSession& session,
-                         OutputQuery query_output = {});
+                         WriteLog* write_log = nullptr);
+  /// Starts the requests that may start now, as after WriteLog::end_recovery.
+  void resume_inputs();
   /// Another process than the one that connected has sent bytes on `stream`.
   void mark_passed_on(const Stream& stream);
   /// Returns how many bytes `stream` may deliver next. It bounds the input that the connections
@@ -48,7 +61,9 @@ class Server final : private ConnectionOwner {
 
   /// It sends no error replies, because QEMU would pass them to the guest, whereas it repeats the
   /// requests of a closed connection. The connections that may have final writes remain.
-  void close_connections();
+  /// `read_input` returns the bytes that have arrived on an open stream but are not delivered.
+  void close_connections(absl::FunctionRef<std::string(const Stream&)> read_input =
+                             [](const Stream& /*stream*/) { return std::string(); });
   /// Requires close_connections. `completion` may destroy this object.
   void wait_for_final_writes(Task completion);
   void remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate);
@@ -63,13 +78,17 @@ class Server final : private ConnectionOwner {
   void record_peer_close(const Connection& connection) override;
   bool must_wait_for_predecessor(const Connection& connection, ByteRange range) override;
   bool mark_overlapped_writes(ByteRange range) override;
-  void record_unix_write(ByteRange range) override;
+  void record_unix_request(const GuestRequest& request) override;
   [[nodiscard]] bool has_repeated_requests() const override;
   [[nodiscard]] bool has_draining_connection() const override;
+  WriteOrder& get_write_order() override { return write_order_; }
   void remove_connection(const Connection& connection) override;
+  void restore_connection(SavedConnection saved, WriteLog* write_log);
   /// Returns null at kMaxConnectionCount.
   Connection* add_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
                              OutputQuery query_output);
+  /// For a loop that reorders `connections_`.
+  std::vector<Connection*> list_connections();
   void limit_tcp_handshakes();
   void poll_all_connections();
   /// Tells the gate how the client has ended the connection.
@@ -84,6 +103,7 @@ class Server final : private ConnectionOwner {
   std::string volume_name_;
   std::vector<std::string> tcp_names_;
   Executor executor_;
+  WriteOrder write_order_;
   /// The closed ones are in the order of their closes.
   std::list<Connection> connections_;
   Timer process_check_timer_;

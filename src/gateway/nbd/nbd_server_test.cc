@@ -142,6 +142,14 @@ std::string encode_query(const std::string& query) {
   return encode_string("disk") + encode_text(std::uint32_t{1}) + encode_string(query);
 }
 
+std::string encode_command(Command command, std::uint32_t size_bytes = 0, std::uint16_t flags = 0) {
+  return encode_text(kRequestMagic, flags, command, std::uint64_t{0}, std::uint64_t{0}, size_bytes);
+}
+
+std::string encode_final_write(const std::string& data) {
+  return encode_command(Command::kWrite, data.size()) + data + encode_command(Command::kDisconnect);
+}
+
 class NbdServerTest : public ::testing::Test {
  protected:
   TestClient& connect_client(std::uint32_t flags = kHandshakeFixedNewstyle | kHandshakeNoZeroes) {
@@ -161,6 +169,24 @@ class NbdServerTest : public ::testing::Test {
     client.send_option(Option::kGo, encode_go("disk"));
     EXPECT_EQ(client.receive_option_replies().back(), OptionReply::kAck);
     return client;
+  }
+
+  /// Returns a connection of an earlier gateway, whose client is `clients.back()`.
+  SavedConnection make_saved_connection(const std::string& input, OutputQuery query_output = {}) {
+    SavedConnection saved{std::make_unique<TestStream>(clients.emplace_back())};
+    *saved.session.mutable_client() = client_id;
+    saved.session.set_size_bytes(kVolumeBytes);
+    saved.session.set_input(input);
+    saved.query_output = std::move(query_output);
+    ++gate.connection_count;
+    return saved;
+  }
+
+  template <typename... Connections>
+  void resume_connections(Connections... saved) {
+    std::vector<SavedConnection> connections;
+    (connections.push_back(std::move(saved)), ...);
+    server.resume_connections(std::move(connections));
   }
 
   /// Completes the newest operation first, and includes those that start after a delay.
@@ -742,6 +768,96 @@ TEST_F(NbdServerTest, SavedSessionRepeatsUnansweredRequestsAndKeepsPartialInput)
     EXPECT_EQ(after.receive_simple_reply(0), ErrorValue::kSuccess);
     EXPECT_EQ(volume.contents.substr(0, 8), "lastnext");
     volume.contents.replace(0, 8, 8, '\0');
+  }
+}
+
+TEST_F(NbdServerTest, ResumedSessionMayEndAtOnce) {
+  for (const std::string& input :
+       {encode_command(Command::kDisconnect), std::string(kRequestHeaderBytes, 'x')}) {
+    resume_connections(make_saved_connection(input));
+    EXPECT_EQ(clients.back().handler, nullptr);
+  }
+}
+
+TEST_F(NbdServerTest, RepeatedZerosPrecedeNewWriteOfTheirLastPiece) {
+  constexpr std::uint32_t kZeroBytes = 3 * kMiB;
+  SavedConnection saved =
+      make_saved_connection(encode_command(Command::kWriteZeroes, kZeroBytes, kCommandNoHole));
+  saved.session.set_repeated_request_count(1);
+  resume_connections(std::move(saved));
+  const TestClient& other = open_session();
+  other.send_write(kZeroBytes, "b");
+  other.send_write(kZeroBytes - 1, "a");
+  EXPECT_EQ(volume.pending_operations.size(), 2U);
+  complete_requests();
+  EXPECT_EQ(volume.contents.substr(kZeroBytes - 1, 2), "ab");
+}
+
+TEST_F(NbdServerTest, ResumedConnectionsKeepTheOrderOfTheirCloses) {
+  SavedConnection reader = make_saved_connection(encode_command(Command::kRead, 3));
+  SavedConnection third = make_saved_connection(encode_command(Command::kWrite, 1) + "c");
+  SavedConnection second = make_saved_connection(encode_final_write("bb"));
+  SavedConnection first = make_saved_connection(encode_final_write("aaa"));
+  first.session.set_has_peer_closed(true);
+  clients[1].is_closed = clients[2].is_closed = clients[3].is_closed = true;
+  resume_connections(std::move(reader), std::move(third), std::move(second), std::move(first));
+  clients[1].send_request({.command = Command::kDisconnect});
+  for (const int index : {1, 2, 3}) {
+    clients[index].deliver_close();
+  }
+  complete_requests();
+  EXPECT_EQ(clients[0].receive_simple_reply(), ErrorValue::kSuccess);
+  EXPECT_EQ(clients[0].received, "cba");
+}
+
+TEST_F(NbdServerTest, StopRunsWritesBeforeTheUnreadDisconnectOfAnOpenConnection) {
+  TestClient& client = open_session();
+  server.close_connections([](const Stream& /*stream*/) { return encode_final_write("a"); });
+  scheduler.run_for(MemoryPool::kWaitTimeout);
+  complete_requests();
+  EXPECT_EQ(volume.contents[0], 'a');
+  EXPECT_EQ(client.receive_simple_reply(), ErrorValue::kSuccess);
+  EXPECT_EQ(gate.connection_count, 0);
+}
+
+TEST_F(NbdServerTest, TcpWriteNeedsOneProbeBesideAnyNumberOfUnixWrites) {
+  TestClient& local = open_session();
+  const auto send_unix_writes = [&] {
+    for (std::size_t index = 0; index <= kSmallRequestLimit; ++index) {
+      local.send_write(kBlockBytes, "b");
+      volume.complete_all();
+      local.receive_simple_reply();
+    }
+  };
+  client_id.clear_process();
+  std::uint64_t acknowledged_bytes = 0;
+  resume_connections(make_saved_connection(
+      "", [&] { return OutputProgress{clients.back().received.size(), acknowledged_bytes}; }));
+  send_unix_writes();
+  clients.back().send_write(0, "a");
+  send_unix_writes();
+  EXPECT_EQ(volume.contents[0], '\0');
+  acknowledged_bytes = 1;
+  complete_requests();
+  EXPECT_EQ(volume.contents[0], 'a');
+}
+
+TEST_F(NbdServerTest, DelayedWriteOfADeadTcpClientDoesNotFollowAUnixRead) {
+  const TestClient& local = open_session();
+  client_id.clear_process();
+  for (const bool has_disconnected : {false, true}) {
+    resume_connections(make_saved_connection("", [] { return OutputProgress(); }));
+    TestClient& remote = clients.back();
+    local.send_request({.size_bytes = 1});
+    complete_requests();
+    remote.send_write(0, "a");
+    if (has_disconnected) {
+      remote.send_request({.command = Command::kDisconnect});
+    }
+    complete_requests();
+    remote.deliver_close();
+    complete_requests();
+    EXPECT_EQ(volume.contents[0], has_disconnected ? 'a' : '\0');
   }
 }
 

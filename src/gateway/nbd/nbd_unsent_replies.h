@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 
 namespace kobalt::nbd {
@@ -12,6 +13,7 @@ class UnsentReplies {
   void add_reply(std::size_t size_bytes, std::size_t cost_bytes) {
     replies_.push_back({size_bytes, cost_bytes});
     size_bytes_ += size_bytes;
+    ++added_count_;
   }
 
   /// Forgets the replies that precede the last `queued_bytes`, and returns their cost.
@@ -26,6 +28,8 @@ class UnsentReplies {
   }
 
   [[nodiscard]] bool is_empty() const { return replies_.empty(); }
+  [[nodiscard]] std::uint64_t get_added_count() const { return added_count_; }
+  [[nodiscard]] std::uint64_t get_sent_count() const { return added_count_ - replies_.size(); }
 
  private:
   struct Reply {
@@ -35,6 +39,7 @@ class UnsentReplies {
 
   std::deque<Reply> replies_;
   std::size_t size_bytes_ = 0;
+  std::uint64_t added_count_ = 0;
 };
 
 }  // namespace kobalt::nbd

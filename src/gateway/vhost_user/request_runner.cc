@@ -48,13 +48,13 @@ Result<bool> RequestRunner::start_requests(bool takes_new_requests) {
 
 void RequestRunner::release_completed_writes() {
   for (const std::uint64_t write_id : completed_write_ids_) {
-    context_.write_order.remove_write(write_id);
+    context_.admission.remove_write(write_id);
   }
   completed_write_ids_.clear();
 }
 
 Result<bool> RequestRunner::take_request() {
-  if (!queue_.has_interrupted_requests() && !context_.write_order.admit_request()) {
+  if (!queue_.has_interrupted_requests() && !context_.admission.admit_request()) {
     return false;
   }
   const std::size_t index = requests_.acquire_slot();
@@ -73,8 +73,9 @@ Result<bool> RequestRunner::take_request() {
         request.command.action == BlockAction::kCheckFence) {
       waiting_indexes_.push_back(index);
     } else if (request.command.action) {
-      request.write_id = context_.write_order.add_write(
-          {request.command.offset_bytes, request.command.size_bytes}, waiting_indexes_, index);
+      request.write_id =
+          context_.admission.add_write({request.command.offset_bytes, request.command.size_bytes},
+                                       [this, index] { waiting_indexes_.push_back(index); });
     } else {
       finish_request(index, request.command.status, request.command.size_bytes);
     }

@@ -8,7 +8,7 @@
 
 #include "base/slot_table.h"
 #include "gateway/vhost_user/block_format.h"
-#include "gateway/vhost_user/write_order.h"
+#include "gateway/vhost_user/request_admission.h"
 
 namespace kobalt::vhost_user {
 
@@ -17,7 +17,7 @@ struct DeviceContext {
   Executor& executor;
   const GuestMemory& memory;
   const DiskIdentity& identity;
-  WriteOrder& write_order;
+  RequestAdmission& admission;
   /// Runs whenever a queue finds that `memory` has faulted.
   std::function<void()> fault_handler;
 };

@@ -41,8 +41,8 @@ Session::Session(LinuxEventLoop& loop, Executor& executor, const DiskIdentity& i
                  Task fault_handler)
     : loop_(loop),
       memory_(loop),
-      write_order_([this] { return is_recovering(); }, [this] { schedule_queues(); }),
-      context_{executor, memory_, identity, write_order_, [this] { schedule_fault_report(); }},
+      admission_([this] { return is_recovering(); }, [this] { schedule_queues(); }),
+      context_{executor, memory_, identity, admission_, [this] { schedule_fault_report(); }},
       queue_start_timer_(loop),
       size_report_timer_(loop),
       fault_handler_(std::move(fault_handler)),
@@ -167,7 +167,7 @@ Result<void> Session::configure_queue(RequestType type, ByteReader& reader, Body
       if ((features_ & kProtocolFeaturesFeature) == 0) {
         queue.set_enabled(true);
       }
-      write_order_.begin_recovery();
+      admission_.begin_recovery();
       queue_start_timer_.start(kQueueStartTimeout, [this] { schedule_queues(); });
       return queue.start_queue(take_descriptor(request));
     default:

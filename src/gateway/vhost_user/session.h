@@ -60,7 +60,7 @@ class Session {
 
   LinuxEventLoop& loop_;
   GuestMemory memory_;
-  WriteOrder write_order_;
+  RequestAdmission admission_;
   DeviceContext context_;
   bool has_owner_ = false;
   bool has_guest_ = false;

@@ -1,0 +1,8 @@
+# DATA-207: repeated zeros overwrote a later write
+
+- **Found by** an independent test of the clients, run by a model.
+- **Symptom.** A block read zeros during a long `WRITE_ZEROES`. After a restart it was overwritten, and then read zeros again.
+- **Cause.** The successor repeats the request from its first piece. New writes waited only until it had *started*.
+- **Fix.** Repeated NBD writes and discards stay in the [write order](write-order-across-restarts.md) until they complete.
+- **Cost.** An overlapping write delays the requests behind it on its connection.
+- **Test.** `RepeatedZerosPrecedeNewWriteOfTheirLastPiece`, and `test_history_is_linearizable_through_restarts[nbd]`.
