@@ -193,7 +193,7 @@ def test_upgrade_under_load_keeps_data_uris_and_outdated_gateway(fleet):
     assert "server 3" in cluster.run_refused("cluster", "finalize-upgrade", "--force")
     fleet.switch_rack(CURRENT, "rack-3")
     fleet.switch_gateway(CURRENT, "gateway-1")
-    assert "gateway gateway-2" in cluster.run_refused("cluster", "finalize-upgrade")
+    assert "gateway-2" in cluster.run_refused("cluster", "finalize-upgrade")
     fleet.switch_gateway(CURRENT, "gateway-2")
     wait_until_finalizable(cluster)
     assert 23 * 3600 < get_upgrade_status(cluster)["remaining_seconds"] <= 24 * 3600
@@ -275,6 +275,9 @@ def test_outdated_processes_that_return_after_finalization_are_refused(
     assert "install the current release" in get_error(
         run_command(previous, *start, "server-4", check=False)
     )
+    # The command line of 0.2.0 is refused too, possibly before its server.
+    wait_until(lambda: not cluster.list_processes()["server-4"]["pid"], "server-4 exits")
+    assert "install the current release" in read_log(cluster, "server-4")
     start_as(CURRENT, cluster, "server-4", "server-5")
     cluster.wait_until_healthy()
     assert read_log(cluster, "server-4").count("formatting disk") == len(
