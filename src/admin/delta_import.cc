@@ -3,6 +3,7 @@
 #include <memory>
 #include <tuple>
 
+#include "admin/alterations.h"
 #include "admin/content_ids.h"
 #include "admin/import_marker.h"
 #include "admin/import_transaction.h"
@@ -57,6 +58,8 @@ struct AttachedImport {
   Volume& volume;
   ImportMarker& marker;
   bool& is_committed;
+  /// From before the attach, and so before the check of the base.
+  std::uint64_t read_sequence;
   ContentIdRecorder recorder{access.get_session()};
 
   Result<void> run_steps() const {
@@ -95,7 +98,12 @@ struct AttachedImport {
     }
     return result
         .and_then([&] {
-          return marker.run_import([&] { return delta.apply_changes(transfer, volume); });
+          return marker.run_import([&] {
+            Session& session = access.get_session();
+            return check_still_attached(session, reference, volume)
+                .and_then([&] { return delta.apply_changes(transfer, volume); })
+                .and_then([&] { return check_unaltered_since(session, read_sequence); });
+          });
         })
         .and_then([&] { return take_snapshot(); })
         .map_error([](Error error) {
@@ -127,11 +135,13 @@ struct AttachedImport {
   Result<void> write_changes() const {
     return begin_import(access, reference, volume)
         .and_then([&] { return delta.apply_changes(transfer, volume); })
-        .map_error([&](Error error) {
-          error.message +=
-              fmt::format("; nothing was imported into volume '{}', repeat it", reference.name);
-          return error;
-        });
+        .map_error([&](Error error) { return describe_abort(std::move(error)); });
+  }
+
+  [[nodiscard]] Error describe_abort(Error error) const {
+    error.message +=
+        fmt::format("; nothing was imported into volume '{}', repeat it", reference.name);
+    return error;
   }
 
   Result<void> check_catalog(const proto::SnapshotList& snapshots) const {
@@ -183,8 +193,12 @@ struct AttachedImport {
   }
 
   Result<void> commit_changes(const proto::SnapshotList& snapshots) const {
-    return commit_import(access.get_session(), reference, volume, header.snapshot,
-                         should_keep_base(snapshots) ? header.base_snapshot : "")
+    return commit_import(access.get_session(), reference, volume,
+                         {header.snapshot, should_keep_base(snapshots) ? header.base_snapshot : "",
+                          read_sequence})
+        .map_error([&](Error error) {
+          return error.code == ErrorCode::kConflict ? describe_abort(std::move(error)) : error;
+        })
         .and_then([&](const proto::VolumeInfo& info) {
           is_committed = true;
           return wait_for_snapshots(access, reference).map([&] {
@@ -222,14 +236,19 @@ Result<void> import_delta(VolumeAccess& access, Transfer& transfer, const DeltaI
       .map_error([](const Error& error) {
         return error.code == ErrorCode::kCorrupted ? suggest_raw_import(error) : error;
       })
-      .and_then([&](const DeltaHeader& header) {
+      .and_then([&](const DeltaHeader& header) -> Result<void> {
+        const Result<proto::StateSequence> start =
+            access.get_session().call_monitor(kGetSequence, {});
+        if (!start) {
+          return forward_error(start);
+        }
         bool is_committed = false;
         ImportMarker marker(access, *reference);
         auto request = access.get_session().make_request<proto::AttachVolumeRequest>(*reference);
         request.set_is_import(true);
         Result<void> result = access.use_attachment(request, [&](Volume& volume, const auto&) {
-          return AttachedImport{access,     transfer, input.name, *delta,      header,
-                                *reference, volume,   marker,     is_committed}
+          return AttachedImport{access,     transfer, input.name, *delta,       header,
+                                *reference, volume,   marker,     is_committed, start->sequence()}
               .run_steps();
         });
         if (const Result<void> restored = marker.restore_content(); !restored && !result) {

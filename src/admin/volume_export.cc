@@ -1,5 +1,6 @@
 #include "admin/volume_export.h"
 
+#include "admin/alterations.h"
 #include "admin/content_ids.h"
 #include "admin/snapshots.h"
 #include "base/layers.h"
@@ -84,22 +85,60 @@ Result<void> write_delta(VolumeAccess& access, Transfer& transfer, const ExportO
   });
 }
 
-/// Returns whether it has warned.
-bool warn_if_altered(Session& session, const std::string& name) {
-  if (!is_snapshot_name(name)) {
-    return false;
+/// Warns once if a loss or a repair may have altered what an export reads.
+class AlterationWarning {
+ public:
+  /// `start_sequence` precedes the export's first read.
+  AlterationWarning(Session& session, std::string name, std::uint64_t start_sequence)
+      : session_(session),
+        name_(std::move(name)),
+        start_sequence_(start_sequence),
+        snapshot_(fetch_snapshot({name_})) {}
+
+  /// An export that stalls on a lost partition continues once the loss is accepted.
+  void check_after_export() {
+    // A volume has no mark, and a snapshot that was deleted meanwhile no longer has one.
+    if (has_warned_ || (snapshot_ && fetch_snapshot(*snapshot_))) {
+      return;
+    }
+    if (const Result<void> checked = check_unaltered_since(session_, start_sequence_); !checked) {
+      session_.get_front_end().show_warning(
+          checked.error().code == ErrorCode::kConflict
+              ? fmt::format("a loss or a repair may have altered {} during the export", name_)
+              : fmt::format("it is unknown whether a loss has altered {} during the export: {}",
+                            name_, checked.error().message));
+    }
   }
-  const std::size_t separator = name.find('@');
-  const auto snapshots = list_snapshots(session, VolumeReference{name.substr(0, separator)});
-  const proto::SnapshotInfo* snapshot =
-      snapshots ? find_snapshot(*snapshots, name.substr(separator + 1)) : nullptr;
-  const bool is_altered = snapshot != nullptr && snapshot->is_altered();
-  if (is_altered) {
-    session.get_front_end().show_warning(
-        fmt::format("a loss or a repair may have altered snapshot {} since it was taken", name));
+
+ private:
+  /// Returns `snapshot` with its ids if the catalog lists it, and warns if it is marked.
+  std::optional<VolumeReference> fetch_snapshot(const VolumeReference& snapshot) {
+    if (!is_snapshot_name(name_)) {
+      return std::nullopt;
+    }
+    const std::size_t separator = name_.find('@');
+    const auto snapshots =
+        list_snapshots(session_, VolumeReference{name_.substr(0, separator), snapshot.volume_id});
+    const proto::SnapshotInfo* info =
+        snapshots ? find_snapshot(*snapshots, name_.substr(separator + 1)) : nullptr;
+    if (info == nullptr ||
+        (snapshot.snapshot_id != 0 && snapshot.snapshot_id != info->snapshot_id())) {
+      return std::nullopt;
+    }
+    if (info->is_altered()) {
+      has_warned_ = true;
+      session_.get_front_end().show_warning(
+          fmt::format("a loss or a repair may have altered snapshot {} since it was taken", name_));
+    }
+    return VolumeReference{name_, snapshots->volume_id(), info->snapshot_id()};
   }
-  return is_altered;
-}
+
+  Session& session_;
+  std::string name_;
+  std::uint64_t start_sequence_;
+  bool has_warned_ = false;
+  std::optional<VolumeReference> snapshot_;
+};
 
 }  // namespace
 
@@ -116,7 +155,11 @@ Result<std::uint64_t> export_volume(Session& session, const ExportOptions& optio
   if (const Result<void> completed = complete_import_marker(session, options.name); !completed) {
     return forward_error(completed);
   }
-  const bool has_warned = warn_if_altered(session, options.name);
+  const Result<proto::StateSequence> start = session.call_monitor(kGetSequence, {});
+  if (!start) {
+    return forward_error(start);
+  }
+  AlterationWarning warning(session, options.name, start->sequence());
   // Opening a named pipe blocks, so it precedes the VolumeAccess, which defers cancellations.
   std::optional<VolumeAccess> access;
   Transfer transfer{session.get_loop(),
@@ -129,10 +172,7 @@ Result<std::uint64_t> export_volume(Session& session, const ExportOptions& optio
                                       *output);
       })
       .map([&] {
-        // An export that stalls on a lost partition continues once the loss is accepted.
-        if (!has_warned) {
-          warn_if_altered(session, options.name);
-        }
+        warning.check_after_export();
         return transfer.copied_bytes;
       });
 }

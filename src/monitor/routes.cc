@@ -172,6 +172,7 @@ void handle_map_request(Leader& leader, proto::GetMapRequest request, Responder 
 void handle_sequence_query(Leader& leader, const proto::Empty& /*request*/, Responder responder) {
   proto::StateSequence reply;
   reply.set_sequence(leader.get_state().get_sequence());
+  reply.set_alteration_sequence(leader.get_state().get_alteration_sequence());
   responder.send_reply(reply);
 }
 

@@ -9,6 +9,8 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "transfer/vmdk_extents.h"
+
 namespace kobalt {
 namespace {
 
@@ -174,6 +176,14 @@ Result<void> check_not_truncated(const InputFile& file, const json& layers, MapF
     if (result && layer.value("format", "") == "qcow2") {
       result = check_file(layer.value("filename", ""), [&](const InputFile& opened) {
         return check_qcow2_tables(opened, get_format_data(layer));
+      });
+    } else if (result && layer.value("format", "") == "vmdk") {
+      std::vector<std::uint64_t> extent_bytes;
+      for (const json& extent : get_format_data(layer).value("extents", json::array())) {
+        extent_bytes.push_back(extent.value<std::uint64_t>("virtual-size", 0));
+      }
+      result = check_file(layer.value("filename", ""), [&](const InputFile& opened) {
+        return check_vmdk_extents(opened, extent_bytes);
       });
     }
   }

@@ -15,7 +15,8 @@ tl::unexpected<Error> make_truncation_error(const InputFile& file, std::uint64_t
 using MapFunction = absl::FunctionRef<Result<std::string>(ByteRange)>;
 
 /// Fails if a qcow2 or VMDK image needs bytes beyond the end of one of its files. QEMU reads those
-/// as zeros, and `qemu-img check` reports only clusters that are missing completely.
+/// as zeros, and `qemu-img check` reports only clusters that are missing completely. It also
+/// fails if QEMU would leave out an extent.
 ///
 /// `layers` has what `qemu-img info` says about the image and each backing file. QEMU opens `file`
 /// at the first layer's path.

@@ -122,3 +122,41 @@ def test_holes_of_a_vhdx_image_are_not_read(cluster, tmp_path):
         run_command("qemu-io", "-f", "vhdx", "-c", f"write -P 7 {offset_bytes} 4k", path)
     outcome = cluster.query_json("volume", "import", path, "disk", "--format", "vhdx")
     assert outcome["copied_bytes"] == len(offsets) * 4096
+
+
+@pytest.mark.parametrize(
+    ("second_line", "separator", "expected_error"),
+    [
+        ('RW 2048 FLAT "b.vmdk" 0', "\n", None),
+        ('RW 2048 FLAT "b.vmdk" 0', "\r\n", None),
+        ('RDONLY 2048 FLAT "b.vmdk" 0', "\n", "which QEMU would leave out"),
+        ('NOACCESS 2048 FLAT "b.vmdk" 0', "\n", "which QEMU would leave out"),
+        ("RW 2048 ZERO", "\n", "which QEMU would leave out"),
+        ('RW 2048 VMFSRDM "b.vmdk"', "\n", "lists 3 extents"),
+        ('\nRW 2048 FLAT "b.vmdk" 0', "\n", "lists 3 extents"),
+    ],
+)
+def test_vmdk_descriptor_is_imported_whole_or_refused(
+    cluster, tmp_path, second_line, separator, expected_error
+):
+    for letter in "abc":
+        (tmp_path / f"{letter}.vmdk").write_bytes(letter.encode() * MIB)
+    lines = [
+        "# Disk DescriptorFile",
+        "version=1",
+        "CID=fffffffe",
+        "parentCID=ffffffff",
+        'createType="twoGbMaxExtentFlat"',
+        'RW 2048 FLAT "a.vmdk" 0',
+        second_line,
+        'RW 2048 FLAT "c.vmdk" 0',
+        "",
+    ]
+    path = tmp_path / "disk.vmdk"
+    path.write_text(separator.join(lines))
+    command = ("volume", "import", path, "vm", "--format", "vmdk", "--follow-backing-files")
+    if expected_error:
+        assert expected_error in cluster.run_refused(*command)
+    else:
+        cluster.run_kobalt(*command)
+        check_contents(cluster, "vm", b"a" * MIB + b"b" * MIB + b"c" * MIB)

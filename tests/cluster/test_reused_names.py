@@ -22,7 +22,9 @@ def test_queued_backup_does_not_store_a_later_snapshot_of_its_name(cluster, tmp_
     job_id = target.queue_backup("vm@daily")
     cluster.run_kobalt("snapshot", "delete", "vm@daily")
     cluster.run_kobalt("snapshot", "create", "vm@daily")
-    assert "a later one has its name" in get_json_error(cluster, "backup", "wait", job_id)["message"]
+    assert (
+        "a later one has its name" in get_json_error(cluster, "backup", "wait", job_id)["message"]
+    )
     assert target.list_backups() == []
 
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/block_table.h"
 
 namespace kobalt {
@@ -57,15 +59,19 @@ void Flattener::start_chunks() {
     blocks_.get_origin().read_blocks(
         {chunk_index, kWholeChunk, ReadContent::kVersionsOnly},
         lifetime_.guard([this, chunk_index](const Result<ChunkFragment>& versions) {
-          versions ? skip_copied_pieces(chunk_index, find_data_ranges(*versions, kPieceBlocks),
-                                        *versions)
-                   : finish_chunk(chunk_index, forward_error(versions));
+          if (!versions) {
+            finish_chunk(chunk_index, forward_error(versions));
+          } else if (verification_epoch_) {
+            verify_chunk(chunk_index, *versions);
+          } else {
+            skip_copied_pieces(chunk_index, find_data_ranges(*versions, kPieceBlocks), *versions);
+          }
         }));
   }
   if (running_count_ > 0) {
     return;
   }
-  if (next_chunk_ == chunk_count_ && remaining_chunks_.empty()) {
+  if (next_chunk_ == chunk_count_ && remaining_chunks_.empty() && finish_pass()) {
     blocks_.stop_using_origin();
   } else if (may_start) {
     list_next_range();
@@ -75,6 +81,32 @@ void Flattener::start_chunks() {
   if (stop_task_) {
     std::exchange(stop_task_, nullptr)();
   }
+}
+
+bool Flattener::finish_pass() {
+  const ClusterMap& map = blocks_.get_attachment().get_chunks().cluster.get_map();
+  if (!blocks_.uses_origin() ||
+      (verification_epoch_ && std::ranges::none_of(map.rows, [this](const PartitionRow& row) {
+         return row.forced_epoch > *verification_epoch_;
+       }))) {
+    return true;
+  }
+  verification_epoch_ = map.epoch;
+  next_chunk_ = 0;
+  return false;
+}
+
+void Flattener::verify_chunk(ChunkIndex chunk_index, ChunkFragment origin_versions) {
+  writer_.write_if_absent(chunk_index, kWholeChunk, {},
+                          [this, chunk_index, origin_versions = std::move(origin_versions)](
+                              const Result<ChunkFragment>& own) {
+                            std::vector<BlockRange> pieces =
+                                find_data_ranges(origin_versions, kPieceBlocks);
+                            std::erase_if(pieces, [&](BlockRange piece) {
+                              return own && has_data_blocks_of(*own, origin_versions, piece);
+                            });
+                            copy_pieces(chunk_index, std::move(pieces));
+                          });
 }
 
 void Flattener::list_next_range() {

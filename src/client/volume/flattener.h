@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "client/clone/clone_overlay.h"
 #include "client/volume/admission_queue.h"
 #include "client/volume/block_writer.h"
@@ -9,6 +11,9 @@ namespace kobalt {
 /// Copies into a clone the blocks that it still reads from its origin, as ordinary writes, while
 /// the guest keeps using it. It visits only the chunks that the origin lists (rule R12).
 /// A full cluster or a damaged block is a *failure*, which stops it and goes to the monitors.
+///
+/// A loss can take copies that were acknowledged. So a second pass compares only versions, and
+/// copies what is missing. It is repeated if a loss is accepted meanwhile.
 class Flattener {
  public:
   Flattener(CloneOverlay& blocks, BlockWriter& writer, std::uint64_t size_bytes);
@@ -29,7 +34,11 @@ class Flattener {
  private:
   [[nodiscard]] bool has_failed() const { return failure_ != proto::FLATTEN_NO_FAILURE; }
   void start_chunks();
+  /// Returns whether the pass that has just ended is the last one, and otherwise begins the next.
+  bool finish_pass();
   void list_next_range();
+  /// Calls copy_pieces for the pieces in which the clone lacks a data block of `origin_versions`.
+  void verify_chunk(ChunkIndex chunk_index, ChunkFragment origin_versions);
   /// Calls copy_pieces. Under a rate limit, it first drops the last `pieces` in which the clone has
   /// every data block of `origin_versions`, so an earlier holder's copies are not charged again.
   void skip_copied_pieces(ChunkIndex chunk_index, std::vector<BlockRange> pieces,
@@ -51,6 +60,8 @@ class Flattener {
   ChunkIndex next_chunk_ = 0;
   /// The listed chunks that are not copied yet.
   std::vector<ChunkIndex> remaining_chunks_;
+  /// The map's epoch when the present verification began. Empty during the first pass.
+  std::optional<Epoch> verification_epoch_;
   std::size_t running_count_ = 0;
   bool is_stopped_ = false;
   bool is_limited_ = false;

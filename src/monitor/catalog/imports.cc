@@ -2,6 +2,7 @@
 
 #include "monitor/catalog/snapshots.h"
 #include "protocol/messages/backup_methods.h"
+#include "protocol/messages/import_methods.h"
 
 namespace kobalt {
 namespace {
@@ -71,7 +72,14 @@ Result<proto::VolumeInfo> commit_import(ChangeDraft& draft, const proto::ImportR
     volume.clear_importer();
     return add_import_snapshots(draft, volume, base, request);
   };
-  return update_import(draft, request, publish_content).map([&](proto::VolumeInfo info) {
+  const auto publish_if_unaltered = [&](proto::VolumeRecord& volume) {
+    const std::uint64_t alteration_sequence =
+        request.has_read_sequence() ? draft.get_state().get_alteration_sequence() : 0;
+    return check_alteration_sequence(alteration_sequence, request.read_sequence()).and_then([&] {
+      return publish_content(volume);
+    });
+  };
+  return update_import(draft, request, publish_if_unaltered).map([&](proto::VolumeInfo info) {
     for (const proto::SnapshotRecord& snapshot : draft.find_volume(info.volume_id())->snapshots()) {
       if (snapshot.info().name() == request.result_snapshot()) {
         info.set_snapshot_id(get_snapshot_id(snapshot.layers()));
