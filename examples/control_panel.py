@@ -47,7 +47,7 @@ class Kobalt:
         return self.send_request(path, json.dumps(body).encode(), {})[0]
 
     def change_volume(self, name: str, action: str, **body: object) -> Any:
-        """For a destructive request, which fails if the volume changes after this reads it."""
+        """Spares a later volume of the name. A destructive request fails after any change."""
         _, sequence = self.send_request(f"/v1/volumes?prefix={name}&limit=1", None, {})
         path = f"/v1/volumes/{name}/{action}"
         return self.send_request(path, json.dumps(body).encode(), {"Kobalt-Sequence": sequence})[0]
@@ -94,10 +94,10 @@ class ControlPanel:
         self.start_domain(name, host, force=False)
 
     def snapshot_vm(self, name: str, snapshot: str) -> None:
-        self.kobalt.post_request(f"/v1/volumes/{name}/snapshots", snapshot=snapshot, may_exist=True)
+        self.kobalt.change_volume(name, "snapshots", snapshot=snapshot, may_exist=True)
 
     def migrate_vm(self, name: str, source: str, destination: str) -> None:
-        self.kobalt.post_request(f"/v1/volumes/{name}/attach", gateway=destination, migrate=True)
+        self.kobalt.change_volume(name, "attach", gateway=destination, migrate=True)
         if domain := self.find_domain(name, source):
             address = self.hosts[destination]["migration_address"]
             domain.migrate3(

@@ -1,6 +1,7 @@
 #include "api/backup_operations.h"
 
 #include "admin/backup/backup_json.h"
+#include "api/retries.h"
 
 namespace kobalt {
 namespace {
@@ -25,9 +26,12 @@ Result<HttpResponse> handle_submission(proto::BackupJobKind kind, const ApiCall&
   if (kind == proto::BACKUP_JOB_RESTORE) {
     options.volume_names = {call.get_string("new_name")};
   }
-  return submit_backup_job(call.session, options).map([](const proto::BackupJob& job) {
-    return make_json_response(convert_to_json(job), HttpStatus::accepted);
-  });
+  return (kind == proto::BACKUP_JOB_CREATE ? pin_targets(call, options.volume_names)
+                                           : Result<void>())
+      .and_then([&] { return submit_backup_job(call.session, options); })
+      .map([](const proto::BackupJob& job) {
+        return make_json_response(convert_to_json(job), HttpStatus::accepted);
+      });
 }
 
 Result<HttpResponse> handle_job(Result<proto::BackupJob> (*action)(Session&, std::uint64_t),

@@ -29,7 +29,10 @@ HttpResponse run_operation(const std::string& operation_id, const ApiCall& call)
     }
     return {};
   });
-  const absl::Cleanup clear_check = [&] { call.session.set_caller_check(nullptr); };
+  const absl::Cleanup clear_check = [&] {
+    call.session.set_caller_check(nullptr);
+    call.session.clear_pins();
+  };
   const auto run_attempt = [&, request_token = derive_request_token(call)] {
     call.session.set_next_request_token(request_token);
     return get_operations().at(operation_id)(call);

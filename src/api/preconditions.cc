@@ -7,6 +7,9 @@
 #include <array>
 #include <string_view>
 
+#include "admin/trash.h"
+#include "api/retries.h"
+#include "api/targets.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -48,20 +51,58 @@ HttpResponse finish_change(const ApiCall& call, Result<HttpResponse> result) {
                 : make_error_response(result.error());
 }
 
-HttpResponse run_destructive_change(const ApiCall& call,
+Result<void> check_name_sequence(const std::string& name, std::uint64_t name_sequence,
+                                 std::uint64_t known_sequence) {
+  if (name_sequence > known_sequence) {
+    return make_error(ErrorCode::kConflict,
+                      "the name '{}' may have been reused at sequence={}, after known_sequence={}",
+                      name, name_sequence, known_sequence);
+  }
+  return {};
+}
+
+/// Fails with kConflict if a name that the call selects may have selected something else at
+/// `known_sequence`, and with kNotFound if it selects nothing.
+Result<void> check_names_not_reused(const std::string& operation_id, const ApiCall& call,
+                                    std::uint64_t known_sequence) {
+  if (operation_id == "restore_volume" && call.get_integer("id") == 0) {
+    return fetch_trashed_volume(call.session, {call.get_string("name")})
+        .and_then([&](const proto::VolumeInfo& volume) {
+          return check_name_sequence(volume.name(), volume.trash().sequence(), known_sequence);
+        });
+  }
+  Result<void> result;
+  for (const std::string& name : list_target_names(operation_id, call)) {
+    result = result.and_then([&] { return resolve_target(call.session, name); })
+                 .and_then([&](const ResolvedTarget& target) {
+                   return check_name_sequence(name, target.name_sequence, known_sequence);
+                 });
+  }
+  return result;
+}
+
+HttpResponse run_nondestructive_change(const std::string& operation_id, const ApiCall& call,
+                                       std::uint64_t known_sequence,
+                                       absl::FunctionRef<Result<HttpResponse>()> operation) {
+  const Result<void> validity = check_names_not_reused(operation_id, call, known_sequence);
+  const std::optional<ErrorCode> code = get_error_code(validity);
+  if (code != ErrorCode::kConflict && code != ErrorCode::kNotFound) {
+    return finish_change(call, validity.and_then(operation));
+  }
+  // If an earlier copy has passed the check, the ids that it has recorded decide.
+  const Result<bool> has_progress = has_recorded_progress(call);
+  if (!has_progress || *has_progress) {
+    return finish_change(call, has_progress.and_then([&](bool /*value*/) { return operation(); }));
+  }
+  if (code == ErrorCode::kConflict) {
+    return make_error_response(validity.error(), HttpStatus::precondition_failed);
+  }
+  return finish_change(
+      call, track_outcome(call, [&]() -> Result<HttpResponse> { return forward_error(validity); }));
+}
+
+HttpResponse run_destructive_change(const ApiCall& call, std::uint64_t known_sequence,
                                     absl::FunctionRef<Result<HttpResponse>()> operation) {
-  if (call.request.known_sequence.empty()) {
-    return make_error_response(
-        {ErrorCode::kFailedPrecondition,
-         "this request needs the header Kobalt-Sequence; GET the volume, and send back the value "
-         "of that response"},
-        HttpStatus::precondition_required);
-  }
-  std::uint64_t known_sequence = 0;
-  if (!absl::SimpleAtoi(call.request.known_sequence, &known_sequence)) {
-    return make_error_response({ErrorCode::kInvalidArgument,
-                                "the header Kobalt-Sequence must be the number from a response"});
-  }
   call.session.set_known_sequence(known_sequence);
   const absl::Cleanup clear_sequence = [&] { call.session.set_known_sequence(std::nullopt); };
   Result<HttpResponse> result =
@@ -102,8 +143,22 @@ HttpResponse run_with_sequence(const std::string& operation_id, const ApiCall& c
   if (call.request.method == "GET") {
     return run_query(call, operation);
   }
-  return is_destructive(operation_id, call) ? run_destructive_change(call, operation)
-                                            : finish_change(call, operation());
+  if (call.request.known_sequence.empty()) {
+    return is_destructive(operation_id, call)
+               ? make_error_response({ErrorCode::kFailedPrecondition,
+                                      "this request needs the header Kobalt-Sequence; GET the "
+                                      "volume, and send back the value of that response"},
+                                     HttpStatus::precondition_required)
+               : finish_change(call, operation());
+  }
+  std::uint64_t known_sequence = 0;
+  if (!absl::SimpleAtoi(call.request.known_sequence, &known_sequence)) {
+    return make_error_response({ErrorCode::kInvalidArgument,
+                                "the header Kobalt-Sequence must be the number from a response"});
+  }
+  return is_destructive(operation_id, call)
+             ? run_destructive_change(call, known_sequence, operation)
+             : run_nondestructive_change(operation_id, call, known_sequence, operation);
 }
 
 Result<void> check_no_later_session(const ApiCall& call, const proto::VolumeInfo& volume) {

@@ -10,10 +10,10 @@
 #include <vector>
 
 #include "admin/attachments.h"
-#include "admin/snapshots.h"
 #include "admin/trash.h"
 #include "admin/volumes.h"
 #include "api/preconditions.h"
+#include "api/targets.h"
 #include "base/content_hash.h"
 #include "protocol/messages/access_methods.h"
 
@@ -116,20 +116,12 @@ std::string format_target_stage(const proto::VolumeInfo& volume) {
 
 /// `name` is VOLUME or VOLUME@SNAPSHOT. The result has only `volume_id` and `snapshot_id`.
 Result<proto::VolumeInfo> fetch_target_ids(Session& session, const std::string& name) {
-  const std::size_t separator = name.find('@');
-  return list_snapshots(session, {name.substr(0, separator)})
-      .and_then([&](const proto::SnapshotList& list) -> Result<proto::VolumeInfo> {
-        proto::VolumeInfo target;
-        target.set_volume_id(list.volume_id());
-        if (separator != std::string::npos) {
-          const proto::SnapshotInfo* snapshot = find_snapshot(list, name.substr(separator + 1));
-          if (snapshot == nullptr) {
-            return make_error(ErrorCode::kNotFound, "snapshot '{}' does not exist", name);
-          }
-          target.set_snapshot_id(snapshot->snapshot_id());
-        }
-        return target;
-      });
+  return resolve_target(session, name).map([](const ResolvedTarget& resolved) {
+    proto::VolumeInfo target;
+    target.set_volume_id(resolved.reference.volume_id);
+    target.set_snapshot_id(resolved.reference.snapshot_id);
+    return target;
+  });
 }
 
 /// See check_same_targets. `fetch_ids` returns the ids of the targets as text.
@@ -138,6 +130,12 @@ Result<void> pin_ids(const ApiCall& call, absl::FunctionRef<Result<std::string>(
     return {};
   }
   const Result<std::string> ids = fetch_ids();
+  if (get_error_code(ids) == ErrorCode::kNotFound && !call.session.get_known_sequence()) {
+    // Without a sequence, the change could select a volume that takes the name just now.
+    return has_stage(call, kResolvedStage).and_then([&](bool is_resolved) {
+      return is_resolved ? ids.map(kIgnoreReply) : Result<void>();
+    });
+  }
   if (!ids) {
     // The change itself reports an invalid or absent name, or recognizes its earlier effect.
     return std::ranges::count(kFinalErrorCodes, ids.error().code) > 0 ? Result<void>()
@@ -234,6 +232,9 @@ Result<CallProgress> fetch_progress(const ApiCall& call) {
   if (volume->volume_id() == 0) {
     return *has_completed ? CallProgress::kCompleted : CallProgress::kFirstCopy;
   }
+  if (!call.arguments.contains("snapshot")) {
+    call.session.pin_name({call.get_string("name"), volume->volume_id()});
+  }
   if (!*has_completed) {
     return compare_attachment(call, *volume);
   }
@@ -276,6 +277,19 @@ std::uint64_t derive_request_token(const ApiCall& call) {
 
 std::uint64_t derive_attach_token(const ApiCall& call) {
   return call.request.idempotency_key.empty() ? 0 : derive_stage_token(call, "attach");
+}
+
+Result<bool> has_recorded_progress(const ApiCall& call) {
+  if (call.request.idempotency_key.empty()) {
+    return false;
+  }
+  Result<bool> is_recorded = has_token(call, derive_request_token(call));
+  for (const std::string_view stage : {kResolvedStage, kStartedStage}) {
+    is_recorded = is_recorded.and_then([&](bool has_earlier) {
+      return has_earlier ? Result<bool>(true) : has_stage(call, stage);
+    });
+  }
+  return is_recorded;
 }
 
 Result<bool> has_opened_export(const ApiCall& call) {

@@ -25,6 +25,9 @@ std::uint64_t derive_request_token(const ApiCall& call);
 /// key.
 std::uint64_t derive_attach_token(const ApiCall& call);
 
+/// Returns whether a copy of the call has recorded its targets or its outcome.
+Result<bool> has_recorded_progress(const ApiCall& call);
+
 /// Returns whether a gateway has opened a volume's export for a copy of the call.
 Result<bool> has_opened_export(const ApiCall& call);
 
@@ -36,7 +39,7 @@ Result<void> run_unless_completed(const ApiCall& call, absl::FunctionRef<Result<
 Result<void> tolerate_repetition(const ApiCall& call, const Result<void>& result);
 
 /// Precedes a change of the volumes or snapshots `names`. The first copy of the call records their
-/// ids. A later copy that finds other ids fails with kNotFound.
+/// ids. A later copy that finds other ids fails with kNotFound. The session keeps to those ids.
 Result<void> check_same_targets(const ApiCall& call, const std::vector<std::string>& names);
 
 /// Like check_same_targets, but succeeds if the leader has the request token, and so ignores the

@@ -206,6 +206,13 @@ void Gateway::attach_name(const proto::AttachExportRequest& request, Abandonment
           callback(target ? make_abandonment_error() : forward_error(target));
           return;
         }
+        if ((request.volume_id() != 0 && request.volume_id() != target->volume_id()) ||
+            (request.snapshot_id() != 0 && request.snapshot_id() != target->snapshot_id())) {
+          callback(make_error(ErrorCode::kFailedPrecondition,
+                              "the name '{}' has been reused since this attach began",
+                              request.volume_name()));
+          return;
+        }
         const ExportKey key = get_export_key(*target);
         // A guest may have the address of a volume that this gateway had before.
         const std::string& own_name = options_.identity.name();

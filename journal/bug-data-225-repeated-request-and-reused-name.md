@@ -1,0 +1,19 @@
+# DATA-225: a repeated API attach returned a later volume of the name
+
+- **Found by** an independent test of the journal's caveats, run by a model.
+- **Symptom.** An attach got 503 while etcd was down. The name was reused, and the repetition returned the later volume's address.
+- **Cause.** The first copy could record nothing, and only destructive requests had their `Kobalt-Sequence` checked. Clones, snapshots, groups,
+  limits, flattens, restores from the trash and backups had the same gap.
+- **Fix.**
+  - Every change that selects a volume or snapshot checks a sequence that it is sent, and gets 412 if the name may have been reused since.
+  - A request resolves each name once. The session then sends those ids with every step, also to the gateway. Before, a repetition compared the
+    recorded ids and then acted by name.
+  - A backup's request records its targets like the others.
+- **Rejected.**
+  - The check of destructive requests would refuse an attach after any other command on the volume, such as a backup's snapshot.
+  - A field in each record would be exact, but protects only after the finalization. The leader instead takes the lower of the volume's last command
+    and the name's last release, from a table of 262,144 hashes in memory. It can refuse needlessly only if the volume has changed too.
+- **What cannot be fixed.** A copy that no monitor could record, and that has no sequence, leaves no trace. Its repetition has the same bytes as a new
+  request for the later volume, in the same state of the cluster, so no server can treat the two differently. Requiring the header would break released clients.
+- **Cost.** One query per name for a request with a sequence.
+- **Test.** `test_request_with_a_sequence_spares_later_targets_of_its_names`. `test_random_catalog.py` finds it on 0.3.0.
