@@ -59,7 +59,7 @@ Result<proto::VolumeMatches> search_volumes(Leader& leader, ChangeDraft& draft,
   for (const VolumeId volume_id : volume_ids) {
     const proto::VolumeRecord& volume = state.get_volumes().at(volume_id);
     proto::VolumeMatches::Match& match = *reply.add_matches();
-    *match.mutable_info() = describe_volume(volume);
+    *match.mutable_info() = describe_volume(ChangeDraft(state), volume);
     match.mutable_info()->clear_address();
     if (std::optional<proto::VolumeActivity> activity =
             leader.get_activity().describe_activity(volume_id)) {

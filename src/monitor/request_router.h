@@ -3,6 +3,7 @@
 #include <memory>
 #include <utility>
 
+#include "monitor/catalog/command_validation.h"
 #include "monitor/leader.h"
 #include "monitor/log/election.h"
 #include "monitor/space/usage_replies.h"
@@ -136,10 +137,18 @@ class RequestRouter {
           if (scope != Scope::kQuery) {
             draft.set_author(leader.get_events().make_author(responder.get_caller(), request));
           }
+          draft.begin_command();
           auto result =
               check_not_stale(draft.get_stale_reason())
                   .and_then([&] { return leader.get_authorizer().check_target(draft, request); })
                   .and_then([&] { return update(leader, draft, request); });
+          // The other scopes edit the map or the servers' records, or renew leases.
+          if (const Result<void> validity = scope == Scope::kRecords
+                                                ? validate_command(draft, leader.get_tracker())
+                                                : Result<void>();
+              !validity) {
+            result = forward_error(validity);
+          }
           if (const Result<void> known = check_catalog_known(draft);
               !known && get_error_code(result) == ErrorCode::kNotFound) {
             result = forward_error(known);

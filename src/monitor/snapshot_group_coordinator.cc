@@ -57,7 +57,8 @@ void SnapshotGroupCoordinator::handle_report(const proto::GroupStageReport& repo
   const proto::VolumeRecord* volume = find_value(state_.get_volumes(), report.volume_id());
   if (!is_in_attempt(volume, report.attempt_id()) || !volume->snapshot_group().is_attached() ||
       volume->snapshot_group().generation() != report.generation() ||
-      !proto::GroupStage_IsValid(report.stage())) {
+      !proto::GroupStage_IsValid(report.stage()) ||
+      !is_group_intact(ChangeDraft(state_), report.volume_id())) {
     responder.send_error(make_ended_error(report.attempt_id()));
     return;
   }
@@ -101,7 +102,11 @@ void SnapshotGroupCoordinator::submit_completion(VolumeId volume_id, std::uint64
 void SnapshotGroupCoordinator::advance_groups(ChangeDraft& draft, LeaseTable& leases,
                                               TimePoint time) {
   const Duration now = tracker_.get_running_time();
+  abort_broken_groups(draft);
   for (const VolumeId volume_id : state_.get_open_snapshot_groups()) {
+    if (!is_group_intact(draft, volume_id)) {
+      continue;
+    }
     const Attempt& attempt = get_attempt(state_.get_volumes().at(volume_id));
     const bool is_abandoned = std::ranges::any_of(attempt.members, [](const auto& member) {
       return member.second.stage == proto::STAGE_ABANDONED;

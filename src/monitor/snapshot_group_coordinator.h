@@ -47,7 +47,7 @@ class SnapshotGroupCoordinator {
     std::map<VolumeId, Member> members;
   };
 
-  /// `volume` is in an open group of the committed state.
+  /// `volume` is in an intact group of the committed state.
   Attempt& get_attempt(const proto::VolumeRecord& volume);
   void submit_completion(VolumeId volume_id, std::uint64_t attempt_id);
   [[nodiscard]] std::string describe_failure(const Attempt& attempt, LeaseTable& leases,

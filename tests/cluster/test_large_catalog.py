@@ -37,8 +37,8 @@ def run_commands(cluster, frames):
     wait_until(try_commands, "the commands succeed")
 
 
-def test_volume_list_shows_many_clones_of_a_volume_with_many_rollbacks(start_cluster):
-    cluster = start_cluster(servers=3, disks=1, partitions=16)
+def create_large_catalog(cluster):
+    """Returns the names of the clones, whose records exceed 32 MiB."""
     cluster.create_volume(VOLUME_NAME, 4 * MIB)
     frames = [
         encode_snapshot_request(method_id, index)
@@ -50,7 +50,12 @@ def test_volume_list_shows_many_clones_of_a_volume_with_many_rollbacks(start_clu
     frames += [encode_snapshot_request(METHOD_CLONE, ROLLBACK_COUNT, name) for name in clone_names]
     for start in range(0, len(frames), BATCH_SIZE):
         run_commands(cluster, frames[start : start + BATCH_SIZE])
+    return clone_names
 
+
+def test_volume_list_shows_many_clones_of_a_volume_with_many_rollbacks(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, partitions=16)
+    clone_names = create_large_catalog(cluster)
     rows = cluster.run_kobalt("volume", "list").stdout.splitlines()[1:]
     is_complete = [row.split()[0] for row in rows] == [*clone_names, VOLUME_NAME]
     assert is_complete

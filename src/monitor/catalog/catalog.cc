@@ -85,7 +85,7 @@ std::optional<Result<proto::VolumeInfo>> find_creation(const ChangeDraft& draft,
                                                        std::uint64_t request_token) {
   const proto::VolumeRecord* volume = draft.find_volume(name);
   if (volume != nullptr && is_repetition(volume->create_token(), request_token)) {
-    return describe_volume(*volume);
+    return describe_volume(draft, *volume);
   }
   if (draft.has_command(request_token) && !is_mutated("identity_repeat_creation")) {
     return make_error(ErrorCode::kNotFound,
@@ -153,13 +153,13 @@ Result<proto::VolumeInfo> add_volume(ChangeDraft& draft,
   volume.set_create_token(request.request_token());
   record_command(draft, volume, request.request_token());
   draft.put_volume(volume);
-  return describe_volume(volume);
+  return describe_volume(draft, volume);
 }
 
 Result<proto::VolumeInfo> get_volume(const ChangeDraft& draft, LeaseTable& leases,
                                      const proto::GetVolumeRequest& request, TimePoint now) {
   return load_volume(draft, request.name(), request.volume_id()).map([&](const auto& volume) {
-    proto::VolumeInfo info = describe_volume(volume);
+    proto::VolumeInfo info = describe_volume(draft, volume);
     info.set_is_holder_silent(!info.holder().empty() && leases.is_holder_silent(volume, now));
     for (const proto::ExportRecord& record : volume.exports()) {
       if (record.phase() != proto::PHASE_ENDED) {
@@ -199,6 +199,7 @@ Result<proto::VolumeLimits> change_default_limits(ChangeDraft& draft,
 
 proto::ListVolumesReply list_volumes(const ClusterState& state,
                                      const proto::ListVolumesRequest& request) {
+  const ChangeDraft draft(state);
   proto::ListVolumesReply reply;
   const int max_count = request.max_count() == 0
                             ? kMaxListedVolumes
@@ -214,7 +215,7 @@ proto::ListVolumesReply list_volumes(const ClusterState& state,
     const proto::VolumeRecord& volume = state.get_volumes().at(entry->second);
     if (request.holder().empty() || request.holder() == volume.holder() ||
         request.holder() == volume.standby()) {
-      size_bytes += (*reply.add_volumes() = describe_volume(volume)).ByteSizeLong();
+      size_bytes += (*reply.add_volumes() = describe_volume(draft, volume)).ByteSizeLong();
     }
   }
   return reply;

@@ -71,6 +71,10 @@ class HiddenOriginsTest : public CatalogFixture {
     check_origin_invariants(state);
   }
 
+  proto::VolumeInfo describe_clone(const std::string& name) {
+    return describe_volume(ChangeDraft(state), get_record(name));
+  }
+
   ClusterState copy_state() { return load_state(state.encode_snapshot()).value(); }
 
   /// Replaces `state` as a recovery from `archive` does if a server has saved the present layer
@@ -124,7 +128,7 @@ TEST_F(HiddenOriginsTest, NoCommandFindsHiddenSnapshotAndItsNameIsFree) {
   const proto::VolumeInfo base = commit_request(defer_snapshot_deletion, "base@a").value();
   EXPECT_EQ(base.snapshot_count(), 0);
   EXPECT_EQ(base.hidden_snapshot_count(), 1);
-  EXPECT_EQ(get_record("clone").origins(0).name(), "base@a~1");
+  EXPECT_EQ(describe_clone("clone").origins(0).name(), "base@a~1");
   for (const std::string name : {"base@a", "base@a~1"}) {
     for (const auto operation : {defer_snapshot_deletion, roll_back_volume, clone_snapshot}) {
       EXPECT_EQ(get_error_code(commit_request(operation, name, "other")), ErrorCode::kNotFound);
@@ -161,7 +165,7 @@ TEST_F(HiddenOriginsTest, HiddenVolumeKeepsOnlyWhatClonesRead) {
   ASSERT_TRUE(commit_deletion("base", true));
 
   const proto::Origin origin = get_record("clone").origins(0);
-  EXPECT_EQ(origin.name(), "base~1@a~1");
+  EXPECT_EQ(describe_clone("clone").origins(0).name(), "base~1@a~1");
   const LayerMap layer_map = decode_layer_map(get_base().layer_map());
   EXPECT_TRUE(layer_map.preserves_reads(decode_layer_set(origin.layers())));
   EXPECT_FALSE(layer_map.preserves_reads(former_layers));
@@ -179,7 +183,7 @@ TEST_F(HiddenOriginsTest, ChainOfHiddenVolumesIsReleasedFromItsEnd) {
   ASSERT_TRUE(commit_deletion("middle"));
   run_policies();
   EXPECT_EQ(state.get_volumes().size(), 3);
-  EXPECT_EQ(get_record("last").origins(1).name(), "base~1@kobalt-clone~1");
+  EXPECT_EQ(describe_clone("last").origins(1).name(), "base~1@kobalt-clone~1");
   ASSERT_TRUE(commit_deletion("last"));
   run_policies();
   run_policies();

@@ -16,7 +16,15 @@ void hide_snapshot(proto::SnapshotRecord& snapshot, const std::string& name);
 proto::SnapshotRecord* find_origin_snapshot(proto::VolumeRecord& parent,
                                             const proto::Origin& origin);
 
-/// Updates the names by which the clones of `parent` show their origins.
-void rename_origins(ChangeDraft& draft, proto::VolumeRecord& parent);
+const proto::SnapshotRecord* find_origin_snapshot(const proto::VolumeRecord& parent,
+                                                  const proto::Origin& origin);
+
+/// Sets the present names. A record stores those from its creation, and only the ids identify.
+void resolve_origin_names(const ChangeDraft& draft,
+                          google::protobuf::RepeatedPtrField<proto::Origin>& origins);
+
+/// Updates the names in the records of the clones of `parent`, which a leader without
+/// Feature::kResolvedOriginNames shows. Does nothing once that is enabled.
+void rename_origins(ChangeDraft& draft, const proto::VolumeRecord& parent);
 
 }  // namespace kobalt

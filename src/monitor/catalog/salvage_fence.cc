@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/mutation.h"
@@ -76,16 +77,22 @@ std::uint32_t mark_altered_snapshots(ChangeDraft& draft, std::span<const Partiti
     if (found == nullptr || found->snapshots().empty()) {
       continue;
     }
-    proto::VolumeRecord volume = *found;
-    const std::uint32_t previous_count = altered_count;
-    for (proto::SnapshotRecord& snapshot : *volume.mutable_snapshots()) {
-      if (locator.is_affected(volume, snapshot.info().size_bytes(), snapshot.uses_origins())) {
-        snapshot.mutable_info()->set_is_altered(true);
-        ++altered_count;
+    std::optional<proto::VolumeRecord> marked;
+    for (int index = 0; index < found->snapshots_size(); ++index) {
+      const proto::SnapshotRecord& snapshot = found->snapshots(index);
+      if (!locator.is_affected(*found, snapshot.info().size_bytes(), snapshot.uses_origins())) {
+        continue;
+      }
+      ++altered_count;
+      if (!is_dry_run && !snapshot.info().is_altered()) {
+        (marked ? *marked : marked.emplace(*found))
+            .mutable_snapshots(index)
+            ->mutable_info()
+            ->set_is_altered(true);
       }
     }
-    if (altered_count > previous_count && !is_dry_run) {
-      draft.put_volume(std::move(volume));
+    if (marked) {
+      draft.put_volume(std::move(*marked));
     }
   }
   return altered_count;

@@ -69,9 +69,21 @@ Result<void> validate_member(const ChangeDraft& draft, const proto::VolumeRecord
     return make_error(ErrorCode::kInvalidArgument, "volume '{}' is named more than once",
                       volume.name());
   }
-  return check_not_superseded(draft, volume, known_sequence).and_then([&] {
-    return check_ungrouped(volume);
-  });
+  return check_not_superseded(draft, volume, known_sequence)
+      .and_then([&] { return check_verified(volume); })
+      .and_then([&] { return check_ungrouped(volume); });
+}
+
+/// Loads the record itself, because releasing another member's origin may have edited it.
+void abort_member(ChangeDraft& draft, VolumeId volume_id, const std::string& reason) {
+  Members single{*draft.find_volume(volume_id)};
+  if (proto::VolumeRecord& volume = single.front(); !volume.snapshots().empty()) {
+    draft.log_action({"snapshot.abort",
+                      volume.name() + "@" + get_group_snapshot(volume).info().name(), reason,
+                      volume.volume_id()});
+    remove_snapshot(draft, volume, volume.snapshots_size() - 1);
+  }
+  close_group(draft, single);
 }
 
 }  // namespace
@@ -121,7 +133,33 @@ Result<proto::CreateSnapshotGroupReply> create_snapshot_group(
   return reply;
 }
 
+bool is_group_intact(const ChangeDraft& draft, VolumeId member_id) {
+  const proto::VolumeRecord* member = draft.find_volume(member_id);
+  if (member == nullptr) {
+    return false;
+  }
+  const proto::SnapshotGroupRecord& group = member->snapshot_group();
+  return std::ranges::count(group.volume_ids(), member_id) == 1 &&
+         std::ranges::all_of(group.volume_ids(), [&](VolumeId volume_id) {
+           const proto::VolumeRecord* volume = draft.find_volume(volume_id);
+           return volume != nullptr && !volume->snapshots().empty() &&
+                  volume->snapshot_group().attempt_id() == group.attempt_id();
+         });
+}
+
+void abort_broken_groups(ChangeDraft& draft) {
+  for (const VolumeId volume_id : draft.get_state().get_catalog_totals().grouped_volume_ids) {
+    if (const proto::VolumeRecord* volume = draft.find_volume(volume_id);
+        volume != nullptr && volume->has_snapshot_group() && !is_group_intact(draft, volume_id)) {
+      abort_member(draft, volume_id, "another volume of the group was deleted");
+    }
+  }
+}
+
 bool is_attempt_valid(const ChangeDraft& draft, VolumeId member_id) {
+  if (!is_group_intact(draft, member_id)) {
+    return false;
+  }
   // A new attachment writes to the top layer at once, because its predecessor may have.
   return is_mutated("group_ignore_new_attachment") ||
          std::ranges::all_of(draft.find_volume(member_id)->snapshot_group().volume_ids(),
@@ -153,15 +191,8 @@ void complete_snapshot_group(ChangeDraft& draft, VolumeId member_id) {
 }
 
 void abort_snapshot_group(ChangeDraft& draft, VolumeId member_id, const std::string& reason) {
-  // One volume at a time, because releasing an origin may edit another member.
   for (const proto::VolumeRecord& member : load_members(draft, member_id)) {
-    Members single{*draft.find_volume(member.volume_id())};
-    proto::VolumeRecord& volume = single.front();
-    draft.log_action({"snapshot.abort",
-                      volume.name() + "@" + get_group_snapshot(volume).info().name(), reason,
-                      volume.volume_id()});
-    remove_snapshot(draft, volume, volume.snapshots_size() - 1);
-    close_group(draft, single);
+    abort_member(draft, member.volume_id(), reason);
   }
 }
 

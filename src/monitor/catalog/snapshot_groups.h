@@ -24,8 +24,18 @@ inline constexpr int kMaxGroupSize = 64;
 Result<proto::CreateSnapshotGroupReply> create_snapshot_group(
     ChangeDraft& draft, const proto::CreateSnapshotGroupRequest& request);
 
-/// Returns whether every volume has the attachment and the settings with which the attempt began.
+/// Returns whether the volume is in an open group, of which every member exists and has its
+/// snapshot. Release 0.3.0 could delete a member, and a recovery can repeat such a deletion.
+bool is_group_intact(const ChangeDraft& draft, VolumeId member_id);
+
+/// Deletes the snapshots of the committed groups that are not intact.
+void abort_broken_groups(ChangeDraft& draft);
+
+/// Returns whether the group is intact, and every volume has the attachment and the settings with
+/// which the attempt began.
 bool is_attempt_valid(const ChangeDraft& draft, VolumeId member_id);
+
+// The following require that the group is intact.
 
 /// Adds the layers of the failed attempt to the snapshots, and begins another one.
 void restart_snapshot_group(ChangeDraft& draft, VolumeId member_id);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/catalog/catalog.h"
 #include "monitor/catalog/export_sessions.h"
@@ -136,6 +137,26 @@ Result<proto::AttachVolumeReply> attach_volume_changes(const ChangeDraft& draft,
   info.set_size_bytes(volume->size_bytes());
   *info.mutable_layers() = volume->layers();
   return remove_base_layers(*volume, request, info).map([&] { return reply; });
+}
+
+/// See SnapshotList.name_sequence. Taking a name is a command on the volume.
+std::uint64_t compute_name_sequence(const ChangeDraft& draft, const proto::VolumeRecord& volume) {
+  const ClusterState& state = draft.get_state();
+  const VolumeId* committed_id = find_value(state.get_volume_ids(), volume.name());
+  return committed_id != nullptr && *committed_id != volume.volume_id()
+             ? draft.get_next_sequence()
+             : std::min(volume.command_sequence(), state.get_name_release_sequence(volume.name()));
+}
+
+std::uint64_t compute_name_sequence(const ChangeDraft& draft, const proto::VolumeRecord& volume,
+                                    const proto::SnapshotInfo& snapshot) {
+  const ClusterState& state = draft.get_state();
+  const proto::VolumeRecord* committed = find_value(state.get_volumes(), volume.volume_id());
+  const bool is_drafted =
+      committed == nullptr || snapshot.snapshot_id() > get_top_layer(committed->layers());
+  return is_drafted ? draft.get_next_sequence()
+                    : std::min(volume.command_sequence(), state.get_name_release_sequence(
+                                                              volume.volume_id(), snapshot.name()));
 }
 
 void add_clone_count(proto::SnapshotRecord& snapshot, int increment) {
@@ -276,12 +297,14 @@ Result<proto::SnapshotList> list_snapshots(const ChangeDraft& draft,
       .map([&](const proto::VolumeRecord& volume) {
         proto::SnapshotList list;
         list.set_volume_id(volume.volume_id());
+        list.set_name_sequence(compute_name_sequence(draft, volume));
         for (const proto::SnapshotRecord& snapshot : volume.snapshots()) {
           if (snapshot.is_hidden()) {
             continue;
           }
           proto::SnapshotInfo& info = *list.add_snapshots() = snapshot.info();
           info.set_snapshot_id(get_snapshot_id(snapshot.layers()));
+          info.set_name_sequence(compute_name_sequence(draft, volume, info));
           if (snapshot.content_id_sequence() < draft.get_state().get_alteration_sequence()) {
             info.clear_content_id();
           }
@@ -347,6 +370,7 @@ Result<proto::AttachVolumeReply> attach_snapshot(const ChangeDraft& draft,
   if (request.since_snapshot().empty()) {
     if ((*snapshot)->uses_origins() && !request.omits_origins()) {
       *info.mutable_origins() = volume.origins();
+      resolve_origin_names(draft, *info.mutable_origins());
     }
     return reply;
   }
@@ -389,7 +413,7 @@ Result<void> add_snapshot(proto::VolumeRecord& volume, const std::string& name,
     return make_error(ErrorCode::kAlreadyExists,
                       "snapshot '{}@{}' already exists; choose another name", volume.name(), name);
   }
-  if (volume.snapshots_size() == kMaxSnapshotCount) {
+  if (volume.snapshots_size() >= kMaxSnapshotCount) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume '{}' has reached the limit of {} snapshots; delete one{}",
                       volume.name(), kMaxSnapshotCount,
@@ -444,7 +468,8 @@ void update_layer_map(proto::VolumeRecord& volume, std::uint64_t revision) {
 }
 
 bool mark_snapshots_ready(proto::VolumeRecord& volume, LayerId settled_layer) {
-  if (volume.has_snapshot_group() && !is_mutated("group_ready_before_completion")) {
+  if (volume.has_snapshot_group() && !volume.snapshots().empty() &&
+      !is_mutated("group_ready_before_completion")) {
     settled_layer = std::min(settled_layer, get_top_layer(volume.snapshots().rbegin()->layers()));
   }
   bool has_changed = false;
@@ -467,13 +492,15 @@ void release_unused_origins(ChangeDraft& draft, proto::VolumeRecord& volume) {
     return;
   }
   const proto::Origin& origin = volume.origins(0);
-  proto::VolumeRecord parent = *draft.find_volume(origin.volume_id());
-  proto::SnapshotRecord* source = find_origin_snapshot(parent, origin);
-  KOBALT_CHECK(source != nullptr);
-  add_clone_count(*source, -1);
-  // A deletion of the snapshot that was refused until now must not succeed through a late copy.
-  record_command(draft, parent, 0);
-  draft.put_volume(parent);
+  const proto::VolumeRecord* found = draft.find_volume(origin.volume_id());
+  proto::VolumeRecord parent = found == nullptr ? proto::VolumeRecord() : *found;
+  if (proto::SnapshotRecord* source = find_origin_snapshot(parent, origin);
+      source != nullptr && source->info().clone_count() > 0) {
+    add_clone_count(*source, -1);
+    // A deletion of the snapshot that was refused until now must not succeed through a late copy.
+    record_command(draft, parent, 0);
+    draft.put_volume(parent);
+  }
   volume.clear_origins();
 }
 

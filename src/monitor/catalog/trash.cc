@@ -33,7 +33,7 @@ proto::VolumeInfo describe_repetition(const ChangeDraft& draft,
                                       const proto::TrashRequest& request) {
   if (const proto::VolumeRecord* volume = draft.find_volume(request.volume_id());
       volume != nullptr && !volume->trash().is_hidden()) {
-    return describe_volume(*volume);
+    return describe_volume(draft, *volume);
   }
   proto::VolumeInfo info;
   info.set_volume_id(request.volume_id());
@@ -93,7 +93,7 @@ Result<proto::VolumeInfo> restore_volume(ChangeDraft& draft, const proto::TrashR
     }
     record_command(draft, *volume, request.request_token());
     draft.put_volume(*volume);
-    return describe_volume(*volume);
+    return describe_volume(draft, *volume);
   });
 }
 
@@ -124,6 +124,7 @@ proto::ListVolumesReply list_trash(const ClusterState& state,
                                    const proto::ListTrashRequest& request) {
   using Key = ClusterState::TrashKey;
   const auto& trash = state.get_trash();
+  const ChangeDraft draft(state);
   proto::ListVolumesReply reply;
   std::size_t size_bytes = 0;
   for (auto key = trash.upper_bound(std::max(
@@ -137,7 +138,7 @@ proto::ListVolumesReply list_trash(const ClusterState& state,
       reply.set_has_more(true);
       break;
     }
-    proto::VolumeInfo& volume = *reply.add_volumes() = describe_volume(record);
+    proto::VolumeInfo& volume = *reply.add_volumes() = describe_volume(draft, record);
     size_bytes += volume.ByteSizeLong();
   }
   return reply;
@@ -149,7 +150,12 @@ void purge_expired_volumes(ChangeDraft& draft, LeaseTable& leases, Duration tras
     if (expiry_time > trash_time || ++count > kMaxPurgesPerBatch) {
       break;
     }
-    erase_volume(draft, leases, *draft.find_volume(volume_id), "volume.purge");
+    // The draft may have adopted the volume, or a clone of it, from a later archive.
+    if (const proto::VolumeRecord* volume = draft.find_volume(volume_id);
+        volume != nullptr && volume->has_trash() && count_clones(*volume) == 0 &&
+        Duration(volume->trash_expiry_nanoseconds()) == expiry_time) {
+      erase_volume(draft, leases, *volume, "volume.purge");
+    }
   }
 }
 

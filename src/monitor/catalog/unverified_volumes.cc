@@ -85,6 +85,9 @@ Result<std::vector<VolumeId>> select_with_hidden_origins(const ChangeDraft& draf
   std::vector<VolumeId> volume_ids{volume.volume_id()};
   for (const proto::VolumeRecord* clone = &volume; !clone->origins().empty();) {
     clone = draft.find_volume(clone->origins(0).volume_id());
+    if (clone == nullptr) {
+      break;
+    }
     if (!clone->trash().is_hidden()) {
       return check_verified(*clone).map([&] { return volume_ids; });
     }

@@ -67,8 +67,8 @@ Result<void> erase_or_hide_volume(ChangeDraft& draft, LeaseTable& leases,
   if (count_clones(volume) > 0) {
     return hide_volume(draft, leases, std::move(volume), std::move(action));
   }
-  erase_volume(draft, leases, std::move(volume), std::move(action));
-  return {};
+  return check_ungrouped(volume).map(
+      [&] { erase_volume(draft, leases, std::move(volume), std::move(action)); });
 }
 
 Result<proto::Empty> delete_volume(ChangeDraft& draft, LeaseTable& leases,

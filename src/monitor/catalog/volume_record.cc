@@ -9,6 +9,7 @@
 #include "base/mutation.h"
 #include "base/shell_word.h"
 #include "monitor/catalog/export_sessions.h"
+#include "monitor/catalog/origins.h"
 #include "protocol/messages/import_methods.h"
 
 namespace kobalt {
@@ -194,6 +195,12 @@ proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume) {
   return info;
 }
 
+proto::VolumeInfo describe_volume(const ChangeDraft& draft, const proto::VolumeRecord& volume) {
+  proto::VolumeInfo info = describe_volume(volume);
+  resolve_origin_names(draft, *info.mutable_origins());
+  return info;
+}
+
 bool has_taken_effect(const ChangeDraft& draft, const proto::VolumeRecord& volume,
                       std::uint64_t request_token) {
   return draft.has_command(request_token) ||
@@ -229,7 +236,7 @@ Result<proto::VolumeInfo> update_volume(ChangeDraft& draft, const VolumeCommand&
                                         VolumeEdit edit) {
   Result<proto::VolumeRecord> volume = load_volume(draft, command.name, command.volume_id);
   if (!volume || has_taken_effect(draft, *volume, command.request_token)) {
-    return volume.map(describe_volume);
+    return volume.map([&](const auto& record) { return describe_volume(draft, record); });
   }
   const Result<void> result =
       check_not_superseded(draft, *volume, command.known_sequence).and_then([&] {
@@ -243,7 +250,7 @@ Result<proto::VolumeInfo> update_volume(ChangeDraft& draft, const VolumeCommand&
     }
     record_command(draft, *volume, command.request_token);
     volume->set_settings_revision(volume->settings_revision() + 1);
-    proto::VolumeInfo info = describe_volume(*volume);
+    proto::VolumeInfo info = describe_volume(draft, *volume);
     draft.put_volume(std::move(*volume));
     return info;
   });

@@ -52,7 +52,10 @@ Result<void> check_no_import_marker(const proto::VolumeRecord& volume);
 /// Also fails while the volume's layers include those of an uncommitted import.
 Result<void> check_no_import(const proto::VolumeRecord& volume);
 
+/// For a holder, which reads origins by their ids. Their names may be outdated.
 proto::VolumeInfo describe_volume(const proto::VolumeRecord& volume);
+/// For a user: with the present names of the origins.
+proto::VolumeInfo describe_volume(const ChangeDraft& draft, const proto::VolumeRecord& volume);
 
 /// The fields that every request to change a volume has.
 struct VolumeCommand {

@@ -18,7 +18,9 @@ std::optional<proto::ArchiveOrder> ArchiveFeed::build_order(
     const proto::CommitReport& report, std::span<const std::uint64_t> disk_ids) {
   const RecentChanges& changes = source_.recent_changes;
   const proto::CommitDisk* disk = find_archive(report, disk_ids);
-  if (disk != nullptr && disk->archive_commit().sequence() < changes.get_last_sequence()) {
+  const std::size_t missing_bytes =
+      disk == nullptr ? 0 : changes.count_bytes_after(disk->archive_commit().sequence());
+  if (missing_bytes > 0 && missing_bytes <= kMaxOrderBytes) {
     proto::ArchiveOrder order;
     order.set_disk_id(disk->disk_id());
     order.set_offset_bytes(disk->archive_bytes());
@@ -29,7 +31,8 @@ std::optional<proto::ArchiveOrder> ArchiveFeed::build_order(
   }
   const std::uint64_t copy_bytes =
       std::max(last_copy_bytes_, source_.state.get_catalog_totals().record_bytes);
-  if (disk != nullptr && disk->archive_bytes() <= 2 * copy_bytes + kMinChangeBytes) {
+  if (disk != nullptr && missing_bytes == 0 &&
+      disk->archive_bytes() <= 2 * copy_bytes + kMinChangeBytes) {
     return std::nullopt;
   }
   const std::uint64_t disk_id = disk == nullptr ? disk_ids.front() : disk->disk_id();
@@ -61,18 +64,28 @@ proto::ArchiveOrder ArchiveFeed::continue_copy() {
   order.set_disk_id(copy_->disk_id);
   order.set_copy_id(copy_->copy_id);
   order.set_offset_bytes(copy_->size_bytes);
-  std::string& content = *order.mutable_content();
-  content = changes.encode_range(std::exchange(copy_->sequence, state_sequence), state_sequence);
-  // The copy advances at least as fast as the changes, which bounds its size.
-  content += copy_->encoder.encode_next_part(source_.state, std::max(kPartBytes, content.size()));
+  std::string& unsent = copy_->unsent_bytes;
+  const auto add_changes = [&](std::uint64_t last_sequence) {
+    unsent += changes.encode_range(std::exchange(copy_->sequence, last_sequence), last_sequence);
+  };
   if (!copy_->encoder.is_complete()) {
-    copy_->size_bytes += content.size();
-    return order;
+    add_changes(state_sequence);
+    // The copy advances at least as fast as the changes, which bounds its size.
+    if (unsent.size() < kMaxOrderBytes) {
+      unsent += copy_->encoder.encode_next_part(source_.state, std::max(kPartBytes, unsent.size()));
+    }
   }
-  content += changes.encode_range(state_sequence, changes.get_last_sequence());
-  order.set_change_sequence(source_.commits.change_sequence());
-  last_copy_bytes_ = copy_->size_bytes + content.size();
-  copy_.reset();
+  if (copy_->encoder.is_complete()) {
+    add_changes(changes.get_last_sequence());
+  }
+  order.set_content(unsent.substr(0, kMaxOrderBytes));
+  unsent.erase(0, kMaxOrderBytes);
+  copy_->size_bytes += order.content().size();
+  if (copy_->encoder.is_complete() && unsent.empty()) {
+    order.set_change_sequence(source_.commits.change_sequence());
+    last_copy_bytes_ = copy_->size_bytes;
+    copy_.reset();
+  }
   return order;
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 
+#include "base/units.h"
 #include "io/event_loop.h"
 #include "monitor/state/checkpoint_encoder.h"
 #include "monitor/state/recent_changes.h"
@@ -21,9 +22,12 @@ struct ArchiveSource {
 
 /// Decides what one witness must add to its archive. It continues an archive of any earlier leader
 /// that it can, and otherwise sends a new copy in parts, as it does when the archive has grown
-/// long.
+/// long, or lacks more than one order holds. So a change of any size reaches the witness.
 class ArchiveFeed {
  public:
+  /// The limit of ArchiveOrder.content, well below that of a message.
+  static constexpr std::size_t kMaxOrderBytes = 8 * kMiB;
+
   explicit ArchiveFeed(const ArchiveSource& source) : source_(source) {}
 
   /// Returns nothing if an archive on one of `disk_ids`, which is not empty, is current and short.
@@ -34,10 +38,12 @@ class ArchiveFeed {
   struct Copy {
     std::uint64_t copy_id = 0;
     std::uint64_t disk_id = 0;
-    /// The last commit that it holds.
+    /// The last commit that it holds, with `unsent_bytes`.
     std::uint64_t sequence = 0;
+    /// Without `unsent_bytes`.
     std::uint64_t size_bytes = 0;
     CheckpointEncoder encoder;
+    std::string unsent_bytes;
   };
 
   /// Returns the disk with the latest archive that can be continued, or null.

@@ -29,6 +29,7 @@ constexpr std::uint32_t kMaxLateCount = 64;
 constexpr Duration kDemotionDuration = 10min;
 /// From a server's rollback check to the commit of its registration.
 constexpr Duration kHalfQuorumDuration = 5s;
+constexpr Duration kMaxCommitDuration = 15s;
 constexpr std::size_t kMaxListedServers = 20;
 
 }  // namespace
@@ -59,6 +60,7 @@ void CommitQuorum::store_commit(const proto::StateChange& change, std::string_vi
   append_commit(commits_, change, {});
   recent_changes_.add_change(change.sequence(), bytes);
   is_started_ = true;
+  commit_start_time_ = loop_.get_time();
   completion_ = std::move(completion);
   if (!asks_all_voters_) {
     witness_timer_.start(timeout, [this] {
@@ -289,6 +291,17 @@ std::optional<proto::CommitSets> CommitQuorum::propose_sets(ServerPredicate lose
     return sets;
   }
   return std::nullopt;
+}
+
+std::string CommitQuorum::describe_stall() const {
+  if (!completion_ || !is_started_ || !outage_.empty() ||
+      loop_.get_time() - std::max(commit_start_time_, listening_time_) < kMaxCommitDuration) {
+    return {};
+  }
+  return fmt::format(
+      "no commit quorum: the catalog and the map cannot change, because servers {} run but do not "
+      "store the change with sequence={}; see their logs and `kobalt disk list`",
+      fmt::join(commits_.previous_sets().witness_ids(), ", "), recent_changes_.get_last_sequence());
 }
 
 std::string CommitQuorum::describe_outage() const {

@@ -60,6 +60,8 @@ class CommitQuorum {
   /// Says which servers the next commit lacks. Empty if it can take effect, and while a new leader
   /// has not given the servers time to report.
   [[nodiscard]] const std::string& get_outage() const { return outage_; }
+  /// Describes a commit that has waited long although a quorum reports. Otherwise it is empty.
+  [[nodiscard]] std::string describe_stall() const;
 
  private:
   struct Voter {
@@ -99,6 +101,7 @@ class CommitQuorum {
   absl::btree_set<ServerId> consistent_server_ids_;
   /// Set while a commit waits for its quorum.
   Task completion_;
+  TimePoint commit_start_time_;
   /// The term's first commit has been written, and has taken effect.
   bool is_started_ = false;
   bool is_established_ = false;

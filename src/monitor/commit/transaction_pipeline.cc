@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/mutation.h"
+#include "base/units.h"
 
 namespace kobalt {
 namespace {
@@ -12,8 +13,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxQueuedOperations = 65536;
-/// Per scope. Bounds the time for which a batch occupies the event loop, and the size of a change.
+/// Per scope. Bounds the time for which a batch occupies the event loop.
 constexpr std::size_t kMaxBatchOperations = 1024;
+/// A batch with this many bytes of volume records takes no further command.
+constexpr std::uint64_t kMaxBatchVolumeBytes = 4 * kMiB;
 
 constexpr Duration kStallTimeout = 500ms;
 /// Gives the servers time to show that the state is stale before it answers any query.
@@ -185,7 +188,11 @@ void TransactionPipeline::migrate_state() {
 
 void TransactionPipeline::run_operations(Scope scope, ChangeDraft& draft, Batch& batch) {
   std::deque<Operation>& queue = queues_[static_cast<std::size_t>(scope)];
-  for (std::size_t count = 0; count < kMaxBatchOperations && !queue.empty(); ++count) {
+  const auto is_full = [&](std::size_t count) {
+    return count == kMaxBatchOperations ||
+           (scope == Scope::kRecords && draft.get_volume_bytes() >= kMaxBatchVolumeBytes);
+  };
+  for (std::size_t count = 0; !queue.empty() && !is_full(count); ++count) {
     batch.completions.push_back(queue.front()(draft));
     queue.pop_front();
   }

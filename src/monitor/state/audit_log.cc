@@ -16,7 +16,11 @@ proto::AuditEntry make_audit_entry(const AuditAuthor& author, AuditAction action
 }
 
 void AuditLog::add_entry(const proto::AuditEntry& entry, std::size_t capacity) {
-  entries_.try_emplace(entry.entry_id(), entry.SerializeAsString());
+  if (const auto [added, is_new] =
+          entries_.try_emplace(entry.entry_id(), entry.SerializeAsString());
+      is_new) {
+    size_bytes_ += added->second.size();
+  }
   if (!entry.condition_key().empty()) {
     if (Condition& condition = conditions_[entry.condition_key()];
         condition.last_entry_id < entry.entry_id()) {
@@ -32,7 +36,9 @@ void AuditLog::add_entry(const proto::AuditEntry& entry, std::size_t capacity) {
 }
 
 void AuditLog::erase_entry(std::uint64_t entry_id) {
-  const proto::AuditEntry entry = decode_entry(entries_.extract(entry_id).mapped());
+  const std::string encoded = std::move(entries_.extract(entry_id).mapped());
+  size_bytes_ -= encoded.size();
+  const proto::AuditEntry entry = decode_entry(encoded);
   if (const auto condition = conditions_.find(entry.condition_key());
       condition != conditions_.end() && condition->second.last_entry_id == entry_id) {
     conditions_.erase(condition);

@@ -47,6 +47,8 @@ class AuditLog {
   /// Returns the latest event of each condition that has not ended.
   [[nodiscard]] std::vector<proto::AuditEntry> list_open_conditions() const;
 
+  [[nodiscard]] std::size_t get_size_bytes() const { return size_bytes_; }
+
   /// `encoded` is a value of get_entries.
   static proto::AuditEntry decode_entry(const std::string& encoded);
 
@@ -64,6 +66,7 @@ class AuditLog {
   absl::btree_map<std::uint64_t, std::string> entries_;
   std::array<absl::btree_set<std::uint64_t>, kCategoryCount> category_ids_;
   absl::btree_map<std::string, Condition> conditions_;
+  std::size_t size_bytes_ = 0;
 };
 
 }  // namespace kobalt

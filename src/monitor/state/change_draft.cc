@@ -23,6 +23,31 @@ auto* find_latest(const Edits& edits, const Committed& committed, const Key& key
   return value != nullptr ? value : find_value(committed, key);
 }
 
+/// Moves the entry that `edits` has for `key` to `saved`, unless that has an earlier one.
+template <typename Saved, typename Edits, typename Key>
+void save_entry(Saved& saved, Edits& edits, const Key& key) {
+  const auto [entry, is_new] = saved.try_emplace(key);
+  if (const auto edit = edits.find(key); is_new && edit != edits.end()) {
+    entry->second = std::move(edit->second);
+  }
+}
+
+template <typename Saved, typename Edits>
+void restore_entries(Saved& saved, Edits& edits) {
+  for (auto& [key, value] : saved) {
+    if (value) {
+      edits[key] = std::move(*value);
+    } else {
+      edits.erase(key);
+    }
+  }
+}
+
+template <typename Field>
+void truncate_field(Field& field, int size) {
+  field.erase(field.begin() + size, field.end());
+}
+
 }  // namespace
 
 ChangeDraft::ChangeDraft(const ClusterState& state)
@@ -102,11 +127,67 @@ void ChangeDraft::put_volume(proto::VolumeRecord volume) {
   if (update_grants(volume, previous, caller_, find_revocation)) {
     volume.set_revision(allocate_revision());
   }
-  if (!volume.is_deleted() && !volume.has_trash()) {
-    volume_ids_[volume.name()] = volume.volume_id();
-  }
   const VolumeId volume_id = volume.volume_id();
+  if (savepoint_) {
+    save_entry(savepoint_->volumes, volumes_, volume_id);
+    save_entry(savepoint_->volume_ids, volume_ids_, volume.name());
+  }
+  if (!volume.is_deleted() && !volume.has_trash()) {
+    volume_ids_[volume.name()] = volume_id;
+  }
+  volume_bytes_ += volume.ByteSizeLong();
   volumes_[volume_id] = std::move(volume);
+}
+
+std::vector<VolumeId> ChangeDraft::list_created_volume_ids() const {
+  std::vector<VolumeId> volume_ids;
+  for (auto entry = volumes_.upper_bound(state_.get_last_volume_id()); entry != volumes_.end();
+       ++entry) {
+    volume_ids.push_back(entry->first);
+  }
+  return volume_ids;
+}
+
+void ChangeDraft::begin_command() {
+  savepoint_ = {.last_volume_id = last_volume_id_,
+                .volume_bytes = volume_bytes_,
+                .audit_entry_count = change_.audit_entries_size(),
+                .command_token_count = change_.command_tokens_size(),
+                .backup_record_count = change_.backup_records_size(),
+                .revocation_count = change_.revocations_size()};
+}
+
+std::vector<ChangeDraft::VolumeTransition> ChangeDraft::list_command_transitions() const {
+  std::vector<VolumeTransition> transitions;
+  for (const auto& [volume_id, saved] : savepoint_.value().volumes) {
+    const proto::VolumeRecord* previous =
+        saved ? &*saved : find_value(state_.get_volumes(), volume_id);
+    transitions.push_back({previous == nullptr || previous->is_deleted() ? nullptr : previous,
+                           find_volume(volume_id)});
+  }
+  return transitions;
+}
+
+void ChangeDraft::undo_command() {
+  Savepoint saved = std::exchange(savepoint_, std::nullopt).value();
+  last_volume_id_ = saved.last_volume_id;
+  volume_bytes_ = saved.volume_bytes;
+  restore_entries(saved.volumes, volumes_);
+  restore_entries(saved.volume_ids, volume_ids_);
+  last_audit_id_ -= change_.audit_entries_size() - saved.audit_entry_count;
+  truncate_field(*change_.mutable_audit_entries(), saved.audit_entry_count);
+  truncate_field(*change_.mutable_command_tokens(), saved.command_token_count);
+  command_tokens_ = {change_.command_tokens().begin(), change_.command_tokens().end()};
+  truncate_field(*change_.mutable_backup_records(), saved.backup_record_count);
+  backup_records_.clear();
+  for (const proto::BackupRecord& record : change_.backup_records()) {
+    backup_records_[record.key()] = record;
+  }
+  truncate_field(*change_.mutable_revocations(), saved.revocation_count);
+  revocations_.clear();
+  for (const proto::GatewayRevocation& revocation : change_.revocations()) {
+    revocations_[compute_gateway_id(revocation.gateway_name())] = revocation;
+  }
 }
 
 const proto::ServerRecord* ChangeDraft::find_record(ServerId server_id) const {

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "monitor/state/cluster_state.h"
 #include "protocol/caller.h"
@@ -59,6 +61,10 @@ class ChangeDraft {
   std::uint64_t allocate_revision() { return ++last_revision_; }
   /// Logs each holder or standby that joins or leaves the volume, and updates its grants.
   void put_volume(proto::VolumeRecord volume);
+  /// Returns the size of all records that put_volume has received.
+  [[nodiscard]] std::uint64_t get_volume_bytes() const { return volume_bytes_; }
+  /// Returns the volumes that this draft has created, in ascending order.
+  [[nodiscard]] std::vector<VolumeId> list_created_volume_ids() const;
   void set_trash_time(Duration time) { change_.set_trash_time_nanoseconds(time.count()); }
 
   [[nodiscard]] const proto::ServerRecord* find_record(ServerId server_id) const;
@@ -126,12 +132,38 @@ class ChangeDraft {
   }
   void set_lost_changes(const proto::LostChanges& lost) { *change_.mutable_lost_changes() = lost; }
 
+  /// A volume's record before and after the present command. Either is null if there is none.
+  struct VolumeTransition {
+    const proto::VolumeRecord* previous = nullptr;
+    const proto::VolumeRecord* next = nullptr;
+  };
+
+  /// The edits from here on belong to one command.
+  void begin_command();
+  [[nodiscard]] std::vector<VolumeTransition> list_command_transitions() const;
+  /// Reverts the command's edits of volumes, backup records and revocations, its tokens and its
+  /// audit entries.
+  void undo_command();
+
   [[nodiscard]] bool has_edits() const;
 
   /// Returns a change of size 0 if there is no edit.
   [[nodiscard]] proto::StateChange build_change() &&;
 
  private:
+  /// The draft as of begin_command.
+  struct Savepoint {
+    VolumeId last_volume_id = 0;
+    std::uint64_t volume_bytes = 0;
+    int audit_entry_count = 0;
+    int command_token_count = 0;
+    int backup_record_count = 0;
+    int revocation_count = 0;
+    /// The entries of `volumes_` and `volume_ids_` that were replaced, or nothing for added ones.
+    absl::btree_map<VolumeId, std::optional<proto::VolumeRecord>> volumes;
+    absl::flat_hash_map<std::string, std::optional<VolumeId>> volume_ids;
+  };
+
   void log_member_changes(const proto::VolumeRecord& previous, const proto::VolumeRecord& volume);
   void archive_audit_entries();
   void retain_copies(PartitionId partition_id, const PartitionRow& row);
@@ -154,6 +186,8 @@ class ChangeDraft {
   absl::btree_set<ReplicaKey> abandoned_copies_;
   /// Lacks `rows_` until build_change.
   MapDelta delta_;
+  std::uint64_t volume_bytes_ = 0;
+  std::optional<Savepoint> savepoint_;
 };
 
 inline Result<void> check_enabled(const ChangeDraft& draft, Feature feature,

@@ -12,10 +12,9 @@ std::string CheckpointEncoder::encode_next_part(const ClusterState& state,
   }
   std::string& records = *part.mutable_checkpoint_records();
   if (command_position_) {
-    constexpr std::size_t kCommandBytes = 16;
     proto::StateChange commands;
-    command_position_ = state.get_commands().write_older_commands(commands, *command_position_,
-                                                                  1 + target_bytes / kCommandBytes);
+    command_position_ = state.get_commands().write_older_commands(
+        commands, *command_position_, 1 + target_bytes / CommandJournal::kCommandBytes);
     records = commands.SerializeAsString();
   }
   const auto& audit_entries = state.get_audit_log().get_entries();

@@ -12,6 +12,7 @@
 #include "placement/map_codec.h"
 #include "placement/map_validation.h"
 #include "protocol/gateway_id.h"
+#include "protocol/messages/layer_codec.h"
 
 namespace kobalt {
 namespace {
@@ -25,7 +26,15 @@ void set_membership(Set& set, const typename Set::value_type& value, bool is_mem
   }
 }
 
-std::size_t hash_name(const std::string& name) { return std::hash<std::string>()(name); }
+constexpr std::size_t kNameHashCount = 1 << 18;
+
+std::size_t hash_name(const std::string& name) {
+  return std::hash<std::string>()(name) % kNameHashCount;
+}
+
+std::string qualify_snapshot_name(VolumeId volume_id, const std::string& snapshot_name) {
+  return fmt::format("{}@{}", volume_id, snapshot_name);
+}
 
 }  // namespace
 
@@ -111,6 +120,10 @@ Result<void> ClusterState::apply_change(proto::StateChange change) {
   } else if (change.sequence() != 0) {
     apply_commit(change);
   }
+  // The changes between the parts of a checkpoint may have released names that it never had.
+  if (!change.map().empty() || (change.sequence() == 0 && !change.volumes().empty())) {
+    min_name_release_sequence_ = sequence_;
+  }
   for (proto::VolumeRecord& volume : *change.mutable_volumes()) {
     apply_volume(std::move(volume));
   }
@@ -159,7 +172,6 @@ Result<void> ClusterState::apply_change(proto::StateChange change) {
     stale_reason_ = change.stale_reason();
   }
   if (!change.map().empty()) {
-    std::ranges::fill(name_release_sequences_, sequence_);
     return install_map(change.map());
   }
   return change.map_delta().empty() ? Result<void>() : apply_delta(change.map_delta());
@@ -299,7 +311,7 @@ void ClusterState::apply_volume(proto::VolumeRecord volume) {
   if (const auto entry = volume_ids_.find(stored.name());
       (volume.name() != stored.name() || volume.has_trash()) && entry != volume_ids_.end() &&
       entry->second == volume_id) {
-    name_release_sequences_[hash_name(stored.name()) % name_release_sequences_.size()] = sequence_;
+    release_name(stored.name());
     volume_ids_.erase(entry);
   }
   if (volume.is_deleted()) {
@@ -310,6 +322,7 @@ void ClusterState::apply_volume(proto::VolumeRecord volume) {
     if (!volume.has_trash()) {
       volume_ids_[volume.name()] = volume_id;
     }
+    release_snapshot_names(stored, volume);
     stored = std::move(volume);
     encoded = stored.SerializeAsString();
     catalog_totals_.record_bytes += encoded.size();
@@ -318,8 +331,41 @@ void ClusterState::apply_volume(proto::VolumeRecord volume) {
   }
 }
 
+void ClusterState::release_name(const std::string& name) {
+  name_release_sequences_[hash_name(name)] = sequence_;
+}
+
+void ClusterState::release_snapshot_names(const proto::VolumeRecord& previous,
+                                          const proto::VolumeRecord& volume) {
+  // The snapshots that remain keep their order.
+  auto next = volume.snapshots().begin();
+  for (const proto::SnapshotRecord& snapshot : previous.snapshots()) {
+    const auto found = std::find_if(next, volume.snapshots().end(), [&](const auto& other) {
+      return other.info().name() == snapshot.info().name() &&
+             get_top_layer(other.layers()) == get_top_layer(snapshot.layers());
+    });
+    if (found == volume.snapshots().end()) {
+      release_name(qualify_snapshot_name(volume.volume_id(), snapshot.info().name()));
+    } else {
+      next = std::next(found);
+    }
+  }
+}
+
 std::uint64_t ClusterState::get_name_release_sequence(const std::string& name) const {
-  return name_release_sequences_[hash_name(name) % name_release_sequences_.size()];
+  const std::uint64_t* sequence = find_value(name_release_sequences_, hash_name(name));
+  return std::max(min_name_release_sequence_, sequence == nullptr ? 0 : *sequence);
+}
+
+std::uint64_t ClusterState::get_name_release_sequence(VolumeId volume_id,
+                                                      const std::string& snapshot_name) const {
+  return get_name_release_sequence(qualify_snapshot_name(volume_id, snapshot_name));
+}
+
+std::uint64_t ClusterState::estimate_checkpoint_bytes() const {
+  constexpr std::uint64_t kRowBytes = 8;
+  return catalog_totals_.record_bytes + audit_log_.get_size_bytes() +
+         commands_.estimate_encoded_bytes() + get_map().rows.size() * kRowBytes;
 }
 
 void ClusterState::index_volume(const proto::VolumeRecord& volume, bool is_added) {
@@ -338,6 +384,9 @@ void ClusterState::index_volume(const proto::VolumeRecord& volume, bool is_added
     set_membership(trash_expiries_,
                    {Duration(volume.trash_expiry_nanoseconds()), volume.volume_id()},
                    is_added && count_clones(volume) == 0 && !volume.trash().is_hidden());
+  }
+  if (volume.has_snapshot_group()) {
+    set_membership(catalog_totals_.grouped_volume_ids, volume.volume_id(), is_added);
   }
   if (const auto& member_ids = volume.snapshot_group().volume_ids();
       !member_ids.empty() && member_ids[0] == volume.volume_id()) {

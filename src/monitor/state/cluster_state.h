@@ -55,6 +55,8 @@ struct CatalogTotals {
   /// The volumes that have a snapshot which is not ready.
   absl::btree_set<VolumeId> pending_snapshot_volume_ids;
   absl::btree_map<std::string, int> gateway_volume_counts;
+  /// The volumes that have a SnapshotGroupRecord.
+  absl::btree_set<VolumeId> grouped_volume_ids;
   AttachmentIndex attachments;
   /// The size of their records in the log.
   std::uint64_t record_bytes = 0;
@@ -167,9 +169,14 @@ class ClusterState {
   /// Maps partition ids to their unfinished salvages.
   [[nodiscard]] const auto& get_salvages() const { return salvages_; }
 
-  /// Empty unless this state was found to be older than a server's.
   /// Returns a sequence after which no volume has given up `name`.
   [[nodiscard]] std::uint64_t get_name_release_sequence(const std::string& name) const;
+  /// The same for the snapshots of one volume.
+  [[nodiscard]] std::uint64_t get_name_release_sequence(VolumeId volume_id,
+                                                        const std::string& snapshot_name) const;
+  /// Returns about the size of a checkpoint.
+  [[nodiscard]] std::uint64_t estimate_checkpoint_bytes() const;
+  /// Empty unless this state was found to be older than a server's.
   [[nodiscard]] const std::string& get_stale_reason() const { return stale_reason_; }
   [[nodiscard]] const proto::VolumeLimits& get_default_limits() const { return default_limits_; }
   [[nodiscard]] const proto::DiskEncryption& get_disk_encryption() const {
@@ -188,6 +195,9 @@ class ClusterState {
   void count_members(const PartitionRow& row, int increment);
   void update_replica_epoch(PartitionId partition_id, const PartitionRow& next_row);
   void apply_volume(proto::VolumeRecord volume);
+  void release_name(const std::string& name);
+  void release_snapshot_names(const proto::VolumeRecord& previous,
+                              const proto::VolumeRecord& volume);
   [[nodiscard]] proto::StateChange build_snapshot_without_volumes() const;
   void apply_commit(const proto::StateChange& change);
   void count_volume(const proto::VolumeRecord& volume, int increment);
@@ -203,8 +213,10 @@ class ClusterState {
   std::unordered_map<VolumeId, proto::VolumeRecord> volumes_;
   absl::btree_map<VolumeId, std::string> encoded_volumes_;
   absl::btree_map<std::string, VolumeId> volume_ids_;
-  /// By the hash of a name. A snapshot does not store them, and sets all to its own sequence.
-  std::vector<std::uint64_t> name_release_sequences_ = std::vector<std::uint64_t>(4096);
+  /// By the hash of a name, of which there are at most kNameHashCount.
+  absl::flat_hash_map<std::size_t, std::uint64_t> name_release_sequences_;
+  /// A snapshot or checkpoint does not store those, so any name may have been released until this.
+  std::uint64_t min_name_release_sequence_ = 0;
   absl::btree_set<TrashKey> trash_;
   absl::btree_set<std::pair<Duration, VolumeId>> trash_expiries_;
   Duration trash_time_{};

@@ -17,12 +17,18 @@ class CommandJournal {
   /// Includes the tokens of stages, which do not count towards kCapacity. An API request records at
   /// most seven.
   static constexpr std::size_t kMaxTokenCount = 8 * kCapacity;
+  /// About the size of a token in a checkpoint.
+  static constexpr std::size_t kCommandBytes = 16;
 
   [[nodiscard]] bool has_token(std::uint64_t token) const { return tokens_.contains(token); }
   /// Takes linear time, starting at the latest command.
   [[nodiscard]] std::optional<std::uint64_t> find_sequence(std::uint64_t token) const;
   /// Every command with a higher sequence is in the journal.
   [[nodiscard]] std::uint64_t get_forgotten_sequence() const { return forgotten_sequence_; }
+
+  [[nodiscard]] std::size_t estimate_encoded_bytes() const {
+    return commands_.size() * kCommandBytes;
+  }
 
   /// Ignores token 0.
   void add_command(std::uint64_t token, std::uint64_t sequence);

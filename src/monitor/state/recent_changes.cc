@@ -41,4 +41,13 @@ std::string RecentChanges::encode_range(std::uint64_t known_sequence,
   return bytes;
 }
 
+std::size_t RecentChanges::count_bytes_after(std::uint64_t known_sequence) const {
+  KOBALT_CHECK(has_changes_after(known_sequence));
+  std::size_t size_bytes = 0;
+  for (std::size_t index = known_sequence - base_sequence_; index < changes_.size(); ++index) {
+    size_bytes += changes_[index].size();
+  }
+  return size_bytes;
+}
+
 }  // namespace kobalt

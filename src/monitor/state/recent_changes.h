@@ -21,6 +21,8 @@ class RecentChanges {
   /// Requires has_changes_after for both. Returns the commits after the first, up to the second.
   [[nodiscard]] std::string encode_range(std::uint64_t known_sequence,
                                          std::uint64_t last_sequence) const;
+  /// Requires has_changes_after. Returns the size of all commits after `known_sequence`.
+  [[nodiscard]] std::size_t count_bytes_after(std::uint64_t known_sequence) const;
 
  private:
   std::uint64_t base_sequence_ = 0;

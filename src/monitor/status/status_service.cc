@@ -145,6 +145,8 @@ proto::ClusterStatus StatusService::build_status(std::uint64_t check_round) {
   }
   if (const std::string& outage = sources_.quorum.get_outage(); !outage.empty()) {
     add_finding(make_finding("no_commit_quorum", "the cluster", "has " + outage), status);
+  } else if (const std::string stall = sources_.quorum.describe_stall(); !stall.empty()) {
+    add_finding(make_finding("no_commit_quorum", "the cluster", "has " + stall), status);
   }
   if (status.used_bytes() > status.capacity_bytes() / 100 * kSpaceAlarmPercent) {
     add_finding(make_finding("low_space", "the cluster",

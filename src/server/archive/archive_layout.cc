@@ -102,4 +102,16 @@ void append_to_slot(DiskStore& store, bool is_second_slot, std::uint64_t offset_
       });
 }
 
+void erase_slot(DiskStore& store, const ChunkKey& first_key, Callback<void> callback) {
+  store.collect_chunks(
+      first_key, std::nullopt,
+      [&store, callback = std::move(callback)](const Result<CollectionProgress>& progress) mutable {
+        if (progress && progress->next_key) {
+          erase_slot(store, *progress->next_key, std::move(callback));
+        } else {
+          callback(progress.map([](const auto& /*progress*/) {}));
+        }
+      });
+}
+
 }  // namespace kobalt

@@ -44,4 +44,7 @@ proto::CommitReport build_commit_report(ServerId server_id, const ClusterView& v
 void append_to_slot(DiskStore& store, bool is_second_slot, std::uint64_t offset_bytes,
                     std::string content, Callback<void> callback);
 
+/// Frees the blocks of a slot, from `first_key` on.
+void erase_slot(DiskStore& store, const ChunkKey& first_key, Callback<void> callback);
+
 }  // namespace kobalt

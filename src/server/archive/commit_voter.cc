@@ -118,8 +118,28 @@ void CommitVoter::write_archive(proto::CommitOrder order) {
                      damaged->get_record().mutable_archive()->clear_commit();
                    }
                    copy_ = {archive.copy_id(), location.size_bytes()};
+                   if (archive.copy_id() == 0 && get_error_code(result) == ErrorCode::kNoSpace) {
+                     free_spare_slot(archive.disk_id(), result.error());
+                     return;
+                   }
                    finish_order(result);
                  }));
+}
+
+void CommitVoter::free_spare_slot(std::uint64_t disk_id, const Error& error) {
+  const Disk* disk = find_open_disk(disk_id);
+  if (disk == nullptr) {
+    finish_order(make_changed_error());
+    return;
+  }
+  if (std::exchange(full_archive_bytes_, disk->get_record().archive().size_bytes()) !=
+      disk->get_record().archive().size_bytes()) {
+    spdlog::warn("the monitors' archive lacks space on disk {:016x}: {}", disk_id, error.message);
+  }
+  erase_slot(disk->get_store(), get_archive_key(!disk->get_record().archive().is_second_slot(), 0),
+             lifetime_.guard([this, error](const Result<void>& /*erased*/) {
+               finish_order(tl::unexpected(error));
+             }));
 }
 
 void CommitVoter::publish_archive(proto::CommitOrder order,

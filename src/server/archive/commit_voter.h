@@ -31,6 +31,8 @@ class CommitVoter {
   void finish_order(const Result<void>& result);
   void execute_order(const proto::CommitReport& report, proto::CommitOrder order);
   void write_archive(proto::CommitOrder order);
+  /// Makes the space of the slot without the archive available to the repetition of an order.
+  void free_spare_slot(std::uint64_t disk_id, const Error& error);
   void publish_archive(proto::CommitOrder order, const proto::ArchiveLocation& location);
   void store_commit(const proto::CommitOrder& order);
 
@@ -41,6 +43,8 @@ class CommitVoter {
   ArchiveUploader& uploader_;
   /// The incomplete copy in the spare slot.
   Copy copy_;
+  /// The archive's size at the last warning about its space.
+  std::uint64_t full_archive_bytes_ = 0;
   Timer timer_;
   Lifetime lifetime_;
 };
