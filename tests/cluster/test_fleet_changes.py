@@ -10,7 +10,7 @@ import time
 import pytest
 from dev_cluster import BIN_DIRECTORY, MIB, TIMEOUT_SECONDS, get_error, run_command, wait_until
 from test_deployment import Deployment
-from test_upgrade import previous  # noqa: F401
+from test_upgrade import previous, select_releases  # noqa: F401
 from verified_load import VerifiedLoad, wait_for_export
 
 CREDENTIAL_RELOAD_SECONDS = 2
@@ -163,6 +163,7 @@ def test_excluded_credential_gets_no_key_and_is_locked_out_only_by_force(fleet):
     assert "the monitors reject" in error
 
 
+@select_releases("0.3.0")
 def test_previous_gateway_may_get_its_key_before_the_monitors(fleet, previous):  # noqa: F811
     def is_gateway_listed():
         """The terminated gateway stays listed for a while, with only the first key version."""
