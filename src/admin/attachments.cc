@@ -109,6 +109,9 @@ Result<proto::ExportInfo> request_export(Session& session, const AttachmentOptio
   proto::GatewayCommand command;
   proto::AttachExportRequest& request = *command.mutable_attach();
   request.set_volume_name(options.name);
+  const VolumeReference pinned = session.resolve_pins(options.name);
+  request.set_volume_id(pinned.volume_id);
+  request.set_snapshot_id(pinned.snapshot_id);
   request.set_tcp_address(options.tcp_address);
   request.set_mode(select_mode(options));
   request.set_may_exist(options.may_exist);

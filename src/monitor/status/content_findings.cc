@@ -14,9 +14,10 @@ void mark_snapshots(ChangeDraft& draft, const absl::flat_hash_set<VolumeId>& vol
   const auto is_selected = [&](const auto& owner) {
     return volume_ids.contains(owner.volume_id());
   };
+  const auto is_altered = [](const auto& snapshot) { return snapshot.info().is_altered(); };
   for (const auto& entry : draft.get_state().get_volumes()) {
     const proto::VolumeRecord* found = draft.find_volume(entry.first);
-    if (found == nullptr || found->snapshots().empty() ||
+    if (found == nullptr || std::ranges::all_of(found->snapshots(), is_altered) ||
         (!is_selected(*found) && std::ranges::none_of(found->origins(), is_selected))) {
       continue;
     }
