@@ -46,7 +46,10 @@ def test_failed_group_does_not_blame_a_holder_that_renews_its_lease(start_cluste
     cluster = start_cluster(servers=6, disks=1, partitions=1, gateways=2, rebuild_delay="10m")
     for name in ("root", "data"):
         cluster.create_and_attach_volume(MIB, name)
-    cluster.kill_processes("gateway-1", *cluster.locate_replicas(0, "root")[:2])
+    stopped_name, killed_name, _ = cluster.locate_replicas(0, "root")
+    # A server that has stopped cleanly counts as fenced, so a forced detach does not wait.
+    cluster.stop_processes(stopped_name)
+    cluster.kill_processes("gateway-1", killed_name)
     # After a takeover, the holder starts no new layer until it has reconciled every chunk.
     for name in ("root", "data"):
         cluster.run_kobalt("volume", "detach", name, "--gateway", "gateway-1", "--force")
