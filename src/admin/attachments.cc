@@ -194,6 +194,7 @@ Result<void> detach_volume(Session& session, const AttachmentOptions& options) {
   command.mutable_detach()->set_volume_name(options.name);
   command.mutable_detach()->set_start_sequence(options.start_sequence);
   command.mutable_detach()->set_volume_id(options.volume_id);
+  command.mutable_detach()->set_peer_name(options.peer_name);
   command.mutable_detach()->set_detach_token(session.get_loop().generate_random());
   const auto request_detach = [&] {
     return run_gateway_command(session, get_gateway_name(session, options), command)

@@ -26,6 +26,7 @@ struct AttachmentOptions {
   /// See DetachExportRequest.
   std::uint64_t start_sequence = 0;
   VolumeId volume_id = 0;
+  std::string peer_name;
 };
 
 /// Makes a gateway export a volume, or a snapshot read-only.

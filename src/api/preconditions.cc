@@ -31,9 +31,9 @@ HttpResponse make_response(Result<HttpResponse> result) {
   return result ? std::move(*result) : make_error_response(result.error());
 }
 
-HttpResponse add_sequence(HttpResponse response, const Result<proto::StateSequence>& known) {
-  if (known) {
-    response.headers.emplace_back(kSequenceHeader, std::to_string(known->sequence()));
+HttpResponse add_sequence(HttpResponse response, const Result<std::uint64_t>& sequence) {
+  if (sequence) {
+    response.headers.emplace_back(kSequenceHeader, std::to_string(*sequence));
   }
   return response;
 }
@@ -41,14 +41,43 @@ HttpResponse add_sequence(HttpResponse response, const Result<proto::StateSequen
 /// The sequence is read first, so it covers no change that the response lacks.
 HttpResponse run_query(const ApiCall& call, absl::FunctionRef<Result<HttpResponse>()> operation) {
   const Result<proto::StateSequence> known = call.session.call_monitor(kGetSequence, {});
-  return known ? add_sequence(make_response(operation()), known)
+  return known ? add_sequence(make_response(operation()), known->sequence())
                : make_error_response(known.error());
 }
 
-HttpResponse finish_change(const ApiCall& call, Result<HttpResponse> result) {
-  return result ? add_sequence(std::move(*result),
-                               call.session.call_monitor(kGetSequence, {}, kSequenceTimeout))
-                : make_error_response(result.error());
+/// Returns whether the call's name may select a volume that its caller has not seen.
+Result<bool> is_name_reused(const ApiCall& call, std::uint64_t known_sequence) {
+  proto::GetVolumeRequest request;
+  request.set_name(call.get_string("name"));
+  const auto list = call.session.call_monitor(kListSnapshots, request, kSequenceTimeout);
+  if (get_error_code(list) == ErrorCode::kNotFound) {
+    return false;
+  }
+  return list.map([&](const auto& found) { return found.name_sequence() > known_sequence; });
+}
+
+/// Runs a change. The sequence of its response covers no command that followed an earlier copy's
+/// effect, and no later volume of the name that a destructive call with `known_sequence` selects.
+Result<HttpResponse> run_change(const ApiCall& call,
+                                absl::FunctionRef<Result<HttpResponse>()> operation,
+                                std::optional<std::uint64_t> known_sequence = std::nullopt) {
+  const Result<std::optional<std::uint64_t>> outcome_sequence = fetch_outcome_sequence(call);
+  if (!outcome_sequence) {
+    return forward_error(outcome_sequence);
+  }
+  return operation().map([&](HttpResponse response) {
+    Result<std::uint64_t> sequence = outcome_sequence->value_or(0);
+    if (!*outcome_sequence) {
+      sequence = call.session.call_monitor(kGetSequence, {}, kSequenceTimeout)
+                     .map(&proto::StateSequence::sequence);
+    }
+    if (sequence && known_sequence) {
+      sequence = is_name_reused(call, *known_sequence).map([&](bool is_reused) {
+        return is_reused ? *known_sequence : *sequence;
+      });
+    }
+    return add_sequence(std::move(response), sequence);
+  });
 }
 
 Result<void> check_name_sequence(const std::string& name, std::uint64_t name_sequence,
@@ -87,18 +116,19 @@ HttpResponse run_nondestructive_change(const std::string& operation_id, const Ap
   const Result<void> validity = check_names_not_reused(operation_id, call, known_sequence);
   const std::optional<ErrorCode> code = get_error_code(validity);
   if (code != ErrorCode::kConflict && code != ErrorCode::kNotFound) {
-    return finish_change(call, validity.and_then(operation));
+    return make_response(validity.and_then([&] { return run_change(call, operation); }));
   }
   // If an earlier copy has passed the check, the ids that it has recorded decide.
   const Result<bool> has_progress = has_recorded_progress(call);
   if (!has_progress || *has_progress) {
-    return finish_change(call, has_progress.and_then([&](bool /*value*/) { return operation(); }));
+    return make_response(
+        has_progress.and_then([&](bool /*value*/) { return run_change(call, operation); }));
   }
   if (code == ErrorCode::kConflict) {
     return make_error_response(validity.error(), HttpStatus::precondition_failed);
   }
-  return finish_change(
-      call, track_outcome(call, [&]() -> Result<HttpResponse> { return forward_error(validity); }));
+  return make_response(
+      track_outcome(call, [&]() -> Result<HttpResponse> { return forward_error(validity); }));
 }
 
 HttpResponse run_destructive_change(const ApiCall& call, std::uint64_t known_sequence,
@@ -113,12 +143,20 @@ HttpResponse run_destructive_change(const ApiCall& call, std::uint64_t known_seq
                                 "Kobalt-Sequence is {}, but the cluster has only reached {}",
                                 known_sequence, current.sequence());
             }
-            return operation();
+            // A forced attach that finds its gateway attached sends no command that is checked.
+            if (call.get_flag("may_exist") && call.request.idempotency_key.empty() &&
+                is_name_reused(call, known_sequence).value_or(true)) {
+              return make_error(ErrorCode::kConflict,
+                                "the name '{}' may have been reused after known_sequence={}",
+                                call.get_string("name"), known_sequence);
+            }
+            return track_conflict(call, known_sequence,
+                                  [&] { return run_change(call, operation, known_sequence); });
           });
   if (get_error_code(result) == ErrorCode::kConflict) {
     return make_error_response(result.error(), HttpStatus::precondition_failed);
   }
-  return finish_change(call, std::move(result));
+  return make_response(std::move(result));
 }
 
 Result<void> check_sequence(const ApiCall& call, const proto::VolumeInfo& volume,
@@ -149,7 +187,7 @@ HttpResponse run_with_sequence(const std::string& operation_id, const ApiCall& c
                                       "this request needs the header Kobalt-Sequence; GET the "
                                       "volume, and send back the value of that response"},
                                      HttpStatus::precondition_required)
-               : finish_change(call, operation());
+               : make_response(run_change(call, operation));
   }
   std::uint64_t known_sequence = 0;
   if (!absl::SimpleAtoi(call.request.known_sequence, &known_sequence)) {

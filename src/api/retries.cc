@@ -1,9 +1,12 @@
 #include "api/retries.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -49,6 +52,13 @@ Result<bool> has_token(const ApiCall& call, std::uint64_t token) {
     return forward_error(found);
   }
   return found.has_value();
+}
+
+Result<std::uint64_t> fetch_token_sequence(const ApiCall& call, std::uint64_t token) {
+  proto::CommandQuery query;
+  query.set_request_token(token);
+  query.set_needs_sequence(true);
+  return call.session.call_monitor(kFindCommand, query).map(&proto::StateSequence::sequence);
 }
 
 std::uint64_t derive_stage_token(const ApiCall& call, std::string_view stage) {
@@ -180,6 +190,12 @@ std::string format_attachment_stage(const ApiCall& call, std::string_view stage,
                      find_session_id(call, volume));
 }
 
+std::string format_gateways_stage(const proto::VolumeInfo& volume) {
+  const std::map<std::string, std::uint64_t> sorted_ids(volume.session_ids().begin(),
+                                                        volume.session_ids().end());
+  return fmt::format("gateways {}", sorted_ids);
+}
+
 /// Returns a volume with the id 0 if none has the call's name, or the call's snapshot, whose id it
 /// also sets.
 Result<proto::VolumeInfo> fetch_named_volume(const ApiCall& call) {
@@ -208,6 +224,7 @@ Result<CallProgress> compare_attachment(const ApiCall& call, const proto::Volume
       return record_token(
                  call, derive_stage_token(call, kStartedStage),
                  {derive_stage_token(call, format_target_stage(volume)),
+                  derive_stage_token(call, format_gateways_stage(volume)),
                   derive_stage_token(call, format_attachment_stage(call, kStartedStage, volume))})
           .map([] { return CallProgress::kFirstCopy; });
     }
@@ -290,6 +307,43 @@ Result<bool> has_recorded_progress(const ApiCall& call) {
     });
   }
   return is_recorded;
+}
+
+Result<std::optional<std::uint64_t>> fetch_outcome_sequence(const ApiCall& call) {
+  if (call.request.idempotency_key.empty()) {
+    return std::nullopt;
+  }
+  const Result<std::uint64_t> sequence = fetch_token_sequence(call, derive_request_token(call));
+  if (get_error_code(sequence) == ErrorCode::kNotFound) {
+    return std::nullopt;
+  }
+  return sequence.map([](std::uint64_t value) { return std::optional(value); });
+}
+
+Result<HttpResponse> track_conflict(const ApiCall& call, std::uint64_t known_sequence,
+                                    absl::FunctionRef<Result<HttpResponse>()> operation) {
+  if (call.request.idempotency_key.empty()) {
+    return operation();
+  }
+  const std::string stage = fmt::format("conflict {}", known_sequence);
+  const Result<bool> is_refused = has_stage(call, stage).and_then([&](bool has_conflict) {
+    // A concurrent copy may have caused the conflict by taking effect.
+    return has_conflict ? has_token(call, derive_request_token(call)).map(std::logical_not())
+                        : Result<bool>(false);
+  });
+  return is_refused.and_then([&](bool has_conflict) -> Result<HttpResponse> {
+    if (has_conflict) {
+      return make_error(ErrorCode::kConflict,
+                        "this request was refused before, because its volume had changed after "
+                        "known_sequence={}",
+                        known_sequence);
+    }
+    Result<HttpResponse> response = operation();
+    if (get_error_code(response) != ErrorCode::kConflict) {
+      return response;
+    }
+    return record_stage(call, stage).and_then([&] { return std::move(response); });
+  });
 }
 
 Result<bool> has_opened_export(const ApiCall& call) {
@@ -423,10 +477,19 @@ Result<HttpResponse> track_progress(
 }
 
 Result<std::uint64_t> fetch_start_sequence(const ApiCall& call) {
-  proto::CommandQuery query;
-  query.set_request_token(derive_stage_token(call, kStartedStage));
-  query.set_needs_sequence(true);
-  return call.session.call_monitor(kFindCommand, query).map(&proto::StateSequence::sequence);
+  return fetch_token_sequence(call, derive_stage_token(call, kStartedStage));
+}
+
+Result<void> check_same_gateways(const ApiCall& call, const proto::VolumeInfo& volume) {
+  return has_stage(call, format_gateways_stage(volume)).and_then([&](bool is_same) -> Result<void> {
+    if (is_same) {
+      return {};
+    }
+    return make_error(ErrorCode::kConflict,
+                      "the gateways of volume '{}' have changed since the first request with this "
+                      "Idempotency-Key",
+                      volume.name());
+  });
 }
 
 bool release_abandoned_attachments(const ApiCall& call) {

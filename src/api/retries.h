@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,6 +28,13 @@ std::uint64_t derive_attach_token(const ApiCall& call);
 
 /// Returns whether a copy of the call has recorded its targets or its outcome.
 Result<bool> has_recorded_progress(const ApiCall& call);
+
+/// Returns the StateSequence at which an earlier copy of the call took effect or was refused.
+Result<std::optional<std::uint64_t>> fetch_outcome_sequence(const ApiCall& call);
+
+/// Runs `operation`, unless another copy of the call with `known_sequence` has got kConflict.
+Result<HttpResponse> track_conflict(const ApiCall& call, std::uint64_t known_sequence,
+                                    absl::FunctionRef<Result<HttpResponse>()> operation);
 
 /// Returns whether a gateway has opened a volume's export for a copy of the call.
 Result<bool> has_opened_export(const ApiCall& call);
@@ -84,6 +92,9 @@ Result<HttpResponse> track_progress(const ApiCall& call,
 
 /// Returns the StateSequence at which track_progress has recorded the call's first copy.
 Result<std::uint64_t> fetch_start_sequence(const ApiCall& call);
+
+/// Fails with kConflict unless the gateways of `volume` are those that the call's first copy found.
+Result<void> check_same_gateways(const ApiCall& call, const proto::VolumeInfo& volume);
 
 /// Releases the call's volumes from the temporary attachments of monitors that have stopped.
 /// Returns whether there was one.

@@ -339,10 +339,14 @@ Result<AttachmentOptions> build_detach_options(const ApiCall& call, CallProgress
   }
   return call.session.fetch_volume(options.name).and_then([&](const proto::VolumeInfo& volume) {
     options.volume_id = volume.volume_id();
+    const std::string gateway_name = call.get_string("gateway");
+    if (!volume.standby().empty() &&
+        (gateway_name == volume.holder() || gateway_name == volume.standby())) {
+      options.peer_name = gateway_name == volume.holder() ? volume.standby() : volume.holder();
+    }
     // The first copy has passed the check, and may have changed the volume itself.
-    return (is_pending ? Result<void>() : check_volume_unchanged(call, volume)).map([&] {
-      return options;
-    });
+    return (is_pending ? check_same_gateways(call, volume) : check_volume_unchanged(call, volume))
+        .map([&] { return options; });
   });
 }
 

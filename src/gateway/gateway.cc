@@ -187,7 +187,7 @@ void Gateway::register_methods() {
 }
 
 void Gateway::run_command(const proto::GatewayCommand& command, ExportCallback callback) {
-  // The leader passes on no abandoned command.
+  // LeaderLink starts only a command that the leader has just confirmed.
   const auto is_abandoned = [] { return false; };
   if (command.has_attach()) {
     attach_name(command.attach(), is_abandoned, std::move(callback));
@@ -236,8 +236,9 @@ void Gateway::detach_name(const proto::DetachExportRequest& request, Abandonment
                           ExportCallback callback) {
   resolve_name(request.volume_name(),
                [this, start_sequence = request.start_sequence(), volume_id = request.volume_id(),
-                is_abandoned = std::move(is_abandoned), callback = std::move(callback)](
-                   const Result<proto::VolumeInfo>& target, bool has_removed) mutable {
+                peer_name = request.peer_name(), is_abandoned = std::move(is_abandoned),
+                callback = std::move(callback)](const Result<proto::VolumeInfo>& target,
+                                                bool has_removed) mutable {
                  if (is_abandoned()) {
                    callback(make_abandonment_error());
                    return;
@@ -250,6 +251,10 @@ void Gateway::detach_name(const proto::DetachExportRequest& request, Abandonment
                  if (target && volume_id != 0 && target->volume_id() != volume_id) {
                    finish(make_error(ErrorCode::kFenced, "'{}' no longer has volume_id={}",
                                      target->name(), volume_id));
+                 } else if (target && !peer_name.empty() && target->holder() != peer_name &&
+                            target->standby() != peer_name) {
+                   finish(make_error(ErrorCode::kFenced, "the migration of '{}' with {} has ended",
+                                     target->name(), peer_name));
                  } else if (target) {
                    dispatcher_.run_operation(
                        get_export_key(*target),

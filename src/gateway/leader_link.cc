@@ -17,7 +17,8 @@ constexpr std::size_t kMaxResultCount = 4096;
 
 LeaderLink::LeaderLink(EventLoop& loop, MonitorChannel& monitors, const GatewayOptions& options,
                        CommandHandler command_handler, DigestHandler digest_handler)
-    : monitors_(monitors),
+    : loop_(loop),
+      monitors_(monitors),
       options_(options),
       command_handler_(std::move(command_handler)),
       digest_handler_(std::move(digest_handler)),
@@ -39,23 +40,30 @@ void LeaderLink::send_poll() {
       *report.add_results() = result;
     }
   }
-  monitors_.call_method(
-      kPollGateway, report, kPollTimeout,
-      poll_.emplace().guard(std::bind_front(&LeaderLink::handle_instructions, this)));
+  monitors_.call_method(kPollGateway, report, kPollTimeout,
+                        poll_.emplace().guard(std::bind_front(&LeaderLink::handle_instructions,
+                                                              this, loop_.get_time())));
 }
 
-void LeaderLink::handle_instructions(const Result<proto::GatewayInstructions>& instructions) {
+void LeaderLink::handle_instructions(TimePoint send_time,
+                                     const Result<proto::GatewayInstructions>& instructions) {
   if (!instructions) {
     poll_timer_.start(kRetryDelay, [this] { send_poll(); });
     return;
   }
   unreported_command_ids_.clear();
   crash_id_ = 0;
+  const std::set<std::uint64_t> earlier_ids = std::exchange(announced_command_ids_, {});
+  const bool is_timely = loop_.get_time() - send_time <= kPollTimeout;
   for (const proto::GatewayCommand& command : instructions->commands()) {
-    start_command(command);
+    if (is_timely && earlier_ids.contains(command.command_id())) {
+      start_command(command);
+    } else {
+      announced_command_ids_.insert(command.command_id());
+    }
   }
   const std::chrono::microseconds delay(instructions->next_poll_delay_microseconds());
-  if (delay == Duration::zero()) {
+  if (delay == Duration::zero() || !announced_command_ids_.empty()) {
     send_poll();
   } else {
     poll_timer_.start(std::min<Duration>(delay, kPollTimeout), [this] { send_poll(); });

@@ -16,6 +16,9 @@ namespace kobalt {
 
 /// A gateway's long poll at the leading monitor. It shows that the gateway runs, and carries
 /// commands from other machines and their results.
+///
+/// The reply to a poll can wait in a paused process until its command has failed. So a command
+/// starts only once the timely reply to a later poll has it too.
 class LeaderLink {
  public:
   /// Completes asynchronously, and runs no callback after the link is destroyed.
@@ -36,10 +39,12 @@ class LeaderLink {
 
  private:
   void send_poll();
-  void handle_instructions(const Result<proto::GatewayInstructions>& instructions);
+  void handle_instructions(TimePoint send_time,
+                           const Result<proto::GatewayInstructions>& instructions);
   void start_command(const proto::GatewayCommand& command);
   void finish_command(std::uint64_t command_id, const Result<proto::ExportInfo>& outcome);
 
+  EventLoop& loop_;
   MonitorChannel& monitors_;
   const GatewayOptions& options_;
   CommandHandler command_handler_;
@@ -47,6 +52,8 @@ class LeaderLink {
   ClusterVersion cluster_version_ = kMinPeerVersion;
   /// 0 once a poll with it has been answered.
   std::uint64_t crash_id_;
+  /// The commands of the last reply that have not started.
+  std::set<std::uint64_t> announced_command_ids_;
   std::set<std::uint64_t> running_command_ids_;
   /// The latest results, for commands that are sent again after a failover. The oldest is first.
   std::deque<proto::GatewayCommandResult> results_;

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/monitor_set.h"
+#include "protocol/messages/backup_methods.h"
 #include "protocol/messages/gateway_methods.h"
 #include "protocol/messages/monitor_methods.h"
 
@@ -79,7 +80,8 @@ void MonitorChannel::send_attempt(CallId call_id) {
   // After the sequence is read, so that any command that follows the caller's timeout supersedes
   // this one.
   if (command_guard_ && !call.is_reading_sequence &&
-      (call.is_command || call.method_id == kCallGateway.id)) {
+      (call.is_command || call.method_id == kCallGateway.id ||
+       call.method_id == kChangeBackups.id)) {
     if (const Result<void> awaited = command_guard_(); !awaited) {
       call.retry_timer.start(
           {}, [this, call_id, awaited] { finish_call(call_id, forward_error(awaited)); });
