@@ -4,5 +4,5 @@
 - **Symptom.** A block read zeros during a long `WRITE_ZEROES`. After a restart it was overwritten, and then read zeros again.
 - **Cause.** The successor repeats the request from its first piece. New writes waited only until it had *started*.
 - **Fix.** Repeated NBD writes and discards stay in the [write order](write-order-across-restarts.md) until they complete.
-- **Cost.** An overlapping write delays the requests behind it on its connection.
+- **Cost.** A write inside a repeated discard waits for all of it, also for a chunk without a quorum. A first version also delayed the requests behind that write.
 - **Test.** `RepeatedZerosPrecedeNewWriteOfTheirLastPiece`, and `test_history_is_linearizable_through_restarts[nbd]`.

@@ -86,7 +86,7 @@ class OrderingRun:
 
     def overwrite_and_read(self, disk):
         self.read_region(disk)
-        write = self.write_blocks(disk)
+        write = disk.run_request(Command.WRITE, self.region_offset, REGION_BYTES, next(self.values))
         self.read_region(disk)
         return write
 

@@ -29,7 +29,8 @@ std::size_t GuestRequest::get_cost_bytes() const {
   return std::max(data_bytes, kMinCostBytes);
 }
 
-void Executor::submit_request(RequestSource& source, const GuestRequest& request, Buffer payload) {
+void Executor::submit_request(RequestSource& source, const GuestRequest& request, Buffer payload,
+                              bool is_repeated) {
   if (free_operations_.empty()) {
     free_operations_.emplace_back();
   }
@@ -43,7 +44,10 @@ void Executor::submit_request(RequestSource& source, const GuestRequest& request
         has_overlap(ByteRange{orphan.request.offset_bytes, orphan.request.size_bytes},
                     ByteRange{request.offset_bytes, request.size_bytes});
   }
-  if (overlaps_orphaned_write(request)) {
+  if (is_repeated && request.is_mutation()) {
+    operation->write_id = repeated_writes_.add_write({request.offset_bytes, request.size_bytes});
+  }
+  if (must_hold(*operation)) {
     held_operations_.splice(held_operations_.end(), free_operations_, operation);
     return;
   }
@@ -52,6 +56,12 @@ void Executor::submit_request(RequestSource& source, const GuestRequest& request
 }
 
 void Executor::remove_source(const RequestSource& source) {
+  bool has_repeated_write = false;
+  for (OperationList* operations : {&running_operations_, &held_operations_}) {
+    for (Operation& operation : *operations) {
+      has_repeated_write |= operation.source == &source && remove_repeated_write(operation);
+    }
+  }
   held_operations_.remove_if([&](const Operation& held) {
     memory_.release_bytes(held.source == &source ? held.request.get_cost_bytes() : 0);
     return held.source == &source;
@@ -64,6 +74,25 @@ void Executor::remove_source(const RequestSource& source) {
       schedule_cancellation();
     }
   }
+  // The caller may be destroying the other sources too.
+  if (has_repeated_write) {
+    release_timer_.start({}, [this] { start_held_operations(); });
+  }
+}
+
+bool Executor::remove_repeated_write(Operation& operation) {
+  const std::optional<WriteOrder::WriteId> write_id = std::exchange(operation.write_id, {});
+  if (write_id) {
+    repeated_writes_.remove_write(*write_id);
+  }
+  return write_id.has_value();
+}
+
+bool Executor::must_hold(const Operation& operation) const {
+  const GuestRequest& request = operation.request;
+  return overlaps_orphaned_write(request) ||
+         (request.is_mutation() && !operation.write_id &&
+          repeated_writes_.must_defer({request.offset_bytes, request.size_bytes}));
 }
 
 void Executor::schedule_cancellation() {
@@ -133,6 +162,9 @@ void Executor::finish_operation(OperationIterator operation, Result<GuestReply> 
       last_offset_bytes_ = request.offset_bytes;
     }
     operation->payload = {};
+    if (remove_repeated_write(*operation)) {
+      release_timer_.start({}, [this] { start_held_operations(); });
+    }
     free_operations_.splice(free_operations_.begin(), running_operations_, operation);
     source->handle_completion(request, std::move(reply));
   }
@@ -247,7 +279,7 @@ void Executor::finish_part(OperationIterator operation, ByteRange part, Result<v
 void Executor::start_held_operations() {
   for (auto next = held_operations_.begin(); next != held_operations_.end();) {
     const auto operation = next++;
-    if (!overlaps_orphaned_write(operation->request)) {
+    if (!must_hold(*operation)) {
       running_operations_.splice(running_operations_.end(), held_operations_, operation);
       start_operation(operation);
     }

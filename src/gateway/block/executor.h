@@ -12,6 +12,7 @@
 #include "base/byte_range.h"
 #include "client/volume/volume.h"
 #include "gateway/block/memory_account.h"
+#include "gateway/block/write_order.h"
 
 namespace kobalt {
 
@@ -79,13 +80,19 @@ class Executor {
  public:
   /// `volume` must run no callback after this object is destroyed. `memory_pool` outlives it.
   Executor(EventLoop& loop, Volume& volume, MemoryPool& memory_pool)
-      : volume_(volume), memory_(loop, memory_pool), cancellation_timer_(loop) {}
+      : volume_(volume),
+        memory_(loop, memory_pool),
+        cancellation_timer_(loop),
+        release_timer_(loop) {}
 
   [[nodiscard]] Volume& get_volume() const { return volume_; }
   [[nodiscard]] MemoryAccount& get_memory() { return memory_; }
 
-  /// `request` lies within the volume, and its cost has been charged to get_memory().
-  void submit_request(RequestSource& source, const GuestRequest& request, Buffer payload);
+  /// `request` lies within the volume, and its cost has been charged to get_memory(). A write
+  /// that `is_repeated` from an earlier gateway holds the later writes that overlap it, until it
+  /// completes. See WriteOrder.
+  void submit_request(RequestSource& source, const GuestRequest& request, Buffer payload,
+                      bool is_repeated = false);
 
   /// Drops the held requests of `source` and makes its running requests orphans. Releases their
   /// costs as they end.
@@ -113,11 +120,16 @@ class Executor {
     std::optional<Error> error;
     /// An orphaned discard that a later request overlaps.
     bool is_superseded = false;
+    /// Set while it is in `repeated_writes_`.
+    std::optional<WriteOrder::WriteId> write_id;
   };
   using OperationList = std::list<Operation>;
   using OperationIterator = OperationList::iterator;
 
   [[nodiscard]] bool overlaps_orphaned_write(const GuestRequest& request) const;
+  [[nodiscard]] bool must_hold(const Operation& operation) const;
+  /// Returns whether `operation` was in `repeated_writes_`.
+  bool remove_repeated_write(Operation& operation);
   void start_operation(OperationIterator operation);
   void submit_cancellable(OperationIterator operation, absl::FunctionRef<void()> submit);
   [[nodiscard]] DiscardObserver make_discard_observer(OperationIterator operation);
@@ -142,10 +154,13 @@ class Executor {
   OperationList orphans_;
   /// Recycled list nodes, so that a request allocates nothing here.
   OperationList free_operations_;
+  WriteOrder repeated_writes_;
   /// Of the last successful request. Its partition is the likeliest to have a quorum.
   std::uint64_t last_offset_bytes_ = 0;
   bool retains_failures_ = false;
   Timer cancellation_timer_;
+  /// Starts the writes that a repeated one has held.
+  Timer release_timer_;
 };
 
 }  // namespace kobalt

@@ -59,11 +59,6 @@ Connection::Connection(EventLoop& loop, std::unique_ptr<Stream> stream, proto::C
 
 Connection::~Connection() {
   executor_.remove_source(*this);
-  for (const PendingWrite& write : pending_writes_) {
-    if (write.write_id) {
-      owner_.get_write_order().remove_write(*write.write_id);
-    }
-  }
   release_bytes(charged_bytes_ - executing_bytes_);
 }
 
@@ -329,9 +324,6 @@ void Connection::handle_completion(const GuestRequest& block_request, Result<Gue
     const auto write = std::ranges::find_if(pending_writes_, [&](const PendingWrite& pending) {
       return pending.matches_request(block_request);
     });
-    if (write->write_id) {
-      owner_.get_write_order().remove_write(*write->write_id);
-    }
     pending_writes_.erase(write);
   }
   update_open_generation();
@@ -456,11 +448,10 @@ bool Connection::charge_request() {
   const std::size_t cost_bytes = block_request.get_cost_bytes();
   poll_peer_closes_once();
   const ByteRange range{request_.offset_bytes, request_.size_bytes};
-  const bool must_wait =
-      !has_repeated_requests() &&
-      ((block_request.is_mutation() &&
-        (owner_.has_repeated_requests() || owner_.get_write_order().must_defer(range))) ||
-       owner_.must_wait_for_predecessor(*this, range));
+  // A write that another connection repeats after this one could revert it.
+  const bool must_wait = !has_repeated_requests() &&
+                         ((block_request.is_mutation() && owner_.has_repeated_requests()) ||
+                          owner_.must_wait_for_predecessor(*this, range));
   if (owner_.has_draining_connection() || must_wait ||
       !executor_.get_memory().try_charge(cost_bytes)) {
     memory_timer_.schedule_retry([this] { resume_input(); });
@@ -578,12 +569,9 @@ void Connection::start_request(const Request& request, Buffer payload, bool is_r
       pending_writes_.push_back({range, request.cookie, owner_.mark_overlapped_writes(range),
                                  is_repeated,
                                  is_repeated ? repeated_write_generation_ : kUnstartedGeneration});
-      if (is_repeated && !is_logged) {
-        pending_writes_.back().write_id = owner_.get_write_order().add_write(range);
-      }
     }
     executing_bytes_ += block_request.get_cost_bytes();
-    executor_.submit_request(*this, block_request, std::move(payload));
+    executor_.submit_request(*this, block_request, std::move(payload), is_repeated && !is_logged);
     return;
   }
   if (!error && executor_.get_volume().is_fenced()) {

@@ -57,8 +57,6 @@ class ConnectionOwner {
   [[nodiscard]] virtual bool has_repeated_requests() const = 0;
   /// Returns whether Connection::is_draining_input holds for any connection.
   [[nodiscard]] virtual bool has_draining_connection() const = 0;
-  /// Has the repeated writes of all connections that have no WriteLog.
-  virtual WriteOrder& get_write_order() = 0;
   /// Must destroy the connection.
   virtual void remove_connection(const Connection& connection) = 0;
 };
@@ -159,8 +157,6 @@ class Connection final : private StreamHandler, private RequestSource {
     bool is_repeated = false;
     /// The first one in which it may have started.
     Generation generation = 0;
-    /// Set while it is in ConnectionOwner::get_write_order.
-    std::optional<WriteOrder::WriteId> write_id;
 
     [[nodiscard]] bool matches_request(const GuestRequest& request) const {
       return cookie == request.source_tag &&

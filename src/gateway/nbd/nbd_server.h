@@ -38,7 +38,6 @@ class Server final : private ConnectionOwner {
   /// `volume` must run no callback after this object is destroyed. The references outlive it.
   Server(EventLoop& loop, Volume& volume, ClientGate& gate, std::string volume_name,
          MemoryPool& request_memory);
-  ~Server() override { connections_.clear(); }
 
   /// `query_output` is for a TCP connection. See LivenessProbe.
   void accept_connection(std::unique_ptr<Stream> stream, const proto::ClientId& client,
@@ -81,7 +80,6 @@ class Server final : private ConnectionOwner {
   void record_unix_request(const GuestRequest& request) override;
   [[nodiscard]] bool has_repeated_requests() const override;
   [[nodiscard]] bool has_draining_connection() const override;
-  WriteOrder& get_write_order() override { return write_order_; }
   void remove_connection(const Connection& connection) override;
   void restore_connection(SavedConnection saved, WriteLog* write_log);
   /// Returns null at kMaxConnectionCount.
@@ -103,7 +101,6 @@ class Server final : private ConnectionOwner {
   std::string volume_name_;
   std::vector<std::string> tcp_names_;
   Executor executor_;
-  WriteOrder write_order_;
   /// The closed ones are in the order of their closes.
   std::list<Connection> connections_;
   Timer process_check_timer_;

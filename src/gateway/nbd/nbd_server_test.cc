@@ -786,8 +786,8 @@ TEST_F(NbdServerTest, RepeatedZerosPrecedeNewWriteOfTheirLastPiece) {
   saved.session.set_repeated_request_count(1);
   resume_connections(std::move(saved));
   const TestClient& other = open_session();
-  other.send_write(kZeroBytes, "b");
   other.send_write(kZeroBytes - 1, "a");
+  other.send_write(kZeroBytes, "b");
   EXPECT_EQ(volume.pending_operations.size(), 2U);
   complete_requests();
   EXPECT_EQ(volume.contents.substr(kZeroBytes - 1, 2), "ab");

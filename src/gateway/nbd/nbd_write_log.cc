@@ -18,7 +18,7 @@ void WriteLog::Storage::clear_entries() {
   for (Entry& entry : entries) {
     entry.kind = 0;
   }
-  last_generation = kUnstartedGeneration;
+  is_complete = 1;
 }
 
 WriteLog::WriteLog(Storage& storage, std::size_t in_flight_count, Generation generation)
@@ -33,11 +33,10 @@ WriteLog::WriteLog(Storage& storage, std::size_t in_flight_count, Generation gen
     entry_states_[index] = {write_order_.add_write({entry.offset_bytes, entry.size_bytes}), 1};
     repeated_generation_ = std::min(repeated_generation_, entry.generation.load());
   }
-  has_unlogged_writes_ = in_flight_count > inherited_indexes_.size();
+  has_unlogged_writes_ = storage_.is_complete == 0 && in_flight_count > 0;
+  storage_.is_complete = has_unlogged_writes_ ? 0 : 1;
   if (has_unlogged_writes_) {
-    const Generation last_generation = storage_.last_generation;
-    repeated_generation_ =
-        std::min(repeated_generation_, last_generation == 0 ? generation : last_generation);
+    repeated_generation_ = std::min(repeated_generation_, generation);
   }
   is_recovering_ = has_unlogged_writes_ || !inherited_indexes_.empty();
 }
@@ -105,7 +104,6 @@ WriteLog::Write WriteLog::take_ready_write() {
 }
 
 void WriteLog::record_start(Generation generation) {
-  storage_.last_generation.store(generation, std::memory_order_relaxed);
   for (const TakenWrite& write : running_writes_) {
     if (auto& logged = storage_.entries[write.entry_index].generation; generation < logged) {
       logged.store(generation, std::memory_order_relaxed);
@@ -142,6 +140,7 @@ bool WriteLog::has_matched_all_entries() const {
 
 void WriteLog::end_recovery() {
   is_recovering_ = is_quiescing_ = has_unlogged_writes_ = false;
+  storage_.is_complete = 1;
   for (const std::size_t index : std::exchange(inherited_indexes_, {})) {
     release_entry(index);
   }

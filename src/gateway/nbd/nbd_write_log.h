@@ -42,8 +42,8 @@ class WriteLog {
     /// Prepares it for a new device.
     void clear_entries();
 
-    /// The last one in which a write has started, or 0 if the device's gateway kept no log.
-    std::atomic<Generation> last_generation;
+    /// 0 while the kernel may repeat a write of a gateway that kept no log.
+    std::atomic<std::uint32_t> is_complete;
     std::array<Entry, kEntryCount> entries;
   };
 
@@ -119,7 +119,7 @@ class WriteLog {
   std::vector<TakenWrite> running_writes_;
   std::deque<TakenWrite> answered_writes_;
   Generation repeated_generation_ = kUnstartedGeneration;
-  /// The previous gateway did not read some of the kernel's writes, or kept no log.
+  /// The kernel has writes of a gateway that kept no log.
   bool has_unlogged_writes_ = false;
   bool is_recovering_ = false;
   bool is_quiescing_ = false;

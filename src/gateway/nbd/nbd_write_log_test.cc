@@ -117,22 +117,20 @@ TEST_F(WriteLogTest, EntryOfAnsweredWriteEndsWithTheRecovery) {
   EXPECT_EQ(start_writes(), "cb!");
 }
 
-TEST_F(WriteLogTest, AnyWriteMayRepeatOneThatWasNotLogged) {
-  add_write(0, 'a');
-  start_writes();
-  send_reply('a');
+TEST_F(WriteLogTest, WriteThatTheGatewayHasNotReadIsNew) {
   reconnect_device(1);
-  EXPECT_EQ(log->get_repeated_generation(), kGeneration);
-  add_write(1, 'b');
-  log->end_recovery();
-  add_write(2, 'c');
-  EXPECT_EQ(start_writes(), "b!c");
+  add_write(0, 'a');
+  EXPECT_EQ(start_writes(), "a");
+}
 
-  storage->last_generation = 0;
-  send_reply('b');
-  send_reply('c');
+TEST_F(WriteLogTest, AnyWriteMayRepeatOneOfAGatewayWithoutALog) {
+  storage->is_complete = 0;
   reconnect_device(1);
   EXPECT_EQ(log->get_repeated_generation(), kGeneration + 1);
+  add_write(0, 'a');
+  log->end_recovery();
+  add_write(1, 'b');
+  EXPECT_EQ(start_writes(), "a!b");
 }
 
 }  // namespace
