@@ -8,11 +8,15 @@
 #define clone_ignores_permit 3
 #define attempt_ignores_permit 4
 #define failed_writer_unlinks 5
+#define duplicate_with_permit 6
+#define duplicate_after_report 7
 
 bool is_template;
 bool has_permit, has_begin, has_manifest, has_pin;
 /* A job has reported this backup as a success, or one that has it as the template. */
 bool is_needed;
+/* The latest attempt of the job. The leader accepts only its report. The writer's is 0. */
+byte current_attempt;
 
 inline unlink_unless(is_used) {
   if
@@ -46,7 +50,7 @@ proctype write_backup() {
     :: true -> unlink_unless(has_manifest)
     :: has_permit || DEFECT == writer_ignores_permit ->
       has_begin;
-      is_needed = is_needed || !is_template;
+      is_needed = is_needed || (!is_template && current_attempt == 0);
       goto finished
     :: true
     fi
@@ -71,9 +75,21 @@ proctype collect_records() {
 }
 
 proctype repeat_attempt() {
-  !is_template && has_begin && has_manifest;
+  byte attempt;
+  atomic { !is_template -> current_attempt++; attempt = current_attempt };
+  has_begin && has_manifest;
   has_permit || DEFECT == attempt_ignores_permit;
-  is_needed = true
+  is_needed = is_needed || attempt == current_attempt
+}
+
+/* An attempt that has stored another backup. The leader confirms it only while the job is running. */
+proctype delete_duplicate() {
+  byte attempt;
+  atomic { !is_template -> current_attempt++; attempt = current_attempt };
+  has_begin && has_manifest;
+  !has_permit || DEFECT == duplicate_with_permit;
+  (attempt == current_attempt && !is_needed) || DEFECT == duplicate_after_report;
+  unlink_unless(false)
 }
 
 proctype back_up_clone() {
@@ -104,6 +120,7 @@ init {
     run abort_backup();
     run collect_records();
     run repeat_attempt();
+    run delete_duplicate();
     run back_up_clone();
     run delete_other_clone()
   }

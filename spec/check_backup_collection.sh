@@ -4,12 +4,14 @@ set -euo pipefail
 source "$(dirname "$0")/../scripts/common.sh"
 
 mkdir -p build/spec/backup-collection
-cp spec/backup_{collection,permit}.pml build/spec/backup-collection
+cp spec/backup_{collection,permit,retention}.pml build/spec/backup-collection
 cd build/spec/backup-collection
 for variant in backup_collection:{none,skip_base_check,list_descending} \
   backup_collection:{collect_beside_pending,ignore_deleted_survivor} \
   backup_permit:{none,permit_after_begin,writer_ignores_permit,clone_ignores_permit} \
-  backup_permit:{attempt_ignores_permit,failed_writer_unlinks}; do
+  backup_permit:{attempt_ignores_permit,failed_writer_unlinks} \
+  backup_permit:{duplicate_with_permit,duplicate_after_report} \
+  backup_retention:{none,skip_object_check,skip_added_data,count_damaged}; do
   model=${variant%:*}
   defect=${variant#*:}
   spin -a -DDEFECT="$defect" "$model.pml"

@@ -20,6 +20,7 @@ class MinioServer:
         self.directory = directory
         self.secret_key = secrets.token_hex(16)
         self.credentials_path = directory / "credentials"
+        self.credentials_path.touch(mode=0o600)
         self.credentials_path.write_text(
             f"[default]\naws_access_key_id = {ACCESS_KEY}\n"
             f"aws_secret_access_key = {self.secret_key}\n"

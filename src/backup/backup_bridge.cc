@@ -83,6 +83,11 @@ Result<proto::BackupBridge> read_bridge(const Repository& repository, BackupId i
   return repository.read_record<proto::BackupBridge>(id, BackupRecordKind::kBridge);
 }
 
+void add_bridge_ranges(std::vector<ByteRange> ranges, proto::BackupBridge& bridge) {
+  std::ranges::copy(decode_ranges(bridge), std::back_inserter(ranges));
+  encode_ranges(std::move(ranges), bridge);
+}
+
 Result<void> BridgedSource::visit_changes(ChangeVisitor visitor) {
   const std::vector<ByteRange> ranges = decode_ranges(bridge_);
   auto next = ranges.begin();

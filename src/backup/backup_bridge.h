@@ -13,6 +13,9 @@ Result<void> write_bridge(const Repository& repository, const StoredBackup& back
 
 Result<proto::BackupBridge> read_bridge(const Repository& repository, BackupId id);
 
+/// Makes a BridgedSource read `ranges` too.
+void add_bridge_ranges(std::vector<ByteRange> ranges, proto::BackupBridge& bridge);
+
 /// Turns the changes since a bridge's snapshot into the changes since the bridge's backup.
 class BridgedSource final : public BackupSource {
  public:

@@ -142,6 +142,13 @@ Result<void> download_extents(const Repository& repository, std::span<const Back
   }
   const Result<std::vector<Buffer>> plaintexts = repository.read_frames(frames);
   if (!plaintexts) {
+    ObjectStore& store = repository.get_store();
+    // A listing shows that a pack is missing. The credentials of a restore may be read-only.
+    if (const std::string key = get_pack_key(frames.front());
+        plaintexts.error().code == ErrorCode::kCorrupted &&
+        store.get_object(key, ByteRange{0, 1})) {
+      std::ignore = store.put_object(key + kSuspectSuffix, {});
+    }
     return forward_error(plaintexts);
   }
   std::vector<RestoredRange> ranges;
@@ -159,9 +166,14 @@ Result<void> download_extents(const Repository& repository, std::span<const Back
   return sink(ranges);
 }
 
-Result<void> read_packs(const Repository& repository, const StoredBackup& backup,
-                        const RestoreSink& sink,
-                        const std::function<Result<void>(const Error&)>& handle_error) {
+using ErrorHandler = std::function<Result<void>(const Error&)>;
+
+Result<void> propagate_error(const Error& error) { return tl::unexpected(error); }
+
+/// Downloads the extents that `visit_leaves` passes to its argument.
+Result<void> download_leaves(const Repository& repository,
+                             absl::FunctionRef<Result<void>(const LeafVisitor&)> visit_leaves,
+                             const RestoreSink& sink, const ErrorHandler& handle_error) {
   using Outcome = std::optional<Error>;
   TaskPipeline<Outcome> downloads(
       [&](const Outcome& error) { return error ? handle_error(*error) : Result<void>(); });
@@ -180,9 +192,16 @@ Result<void> read_packs(const Repository& repository, const StoredBackup& backup
     }
     return result;
   };
-  return visit_index(repository, backup.manifest.root(),
-                     {[](const auto& /*node*/) { return true; }, visit_leaf, handle_error})
-      .and_then([&] { return downloads.consume_results(); });
+  return visit_leaves(visit_leaf).and_then([&] { return downloads.consume_results(); });
+}
+
+Result<void> read_packs(const Repository& repository, const StoredBackup& backup,
+                        const RestoreSink& sink, const ErrorHandler& handle_error) {
+  const auto visit_leaves = [&](const LeafVisitor& visit_leaf) {
+    return visit_index(repository, backup.manifest.root(),
+                       {[](const auto& /*node*/) { return true; }, visit_leaf, handle_error});
+  };
+  return download_leaves(repository, visit_leaves, sink, handle_error);
 }
 
 }  // namespace
@@ -236,8 +255,7 @@ Result<void> upload_content(const Repository& repository, BackupSource& source,
 
 Result<void> download_content(const Repository& repository, const StoredBackup& backup,
                               const RestoreSink& sink) {
-  return read_packs(repository, backup, sink,
-                    [](const Error& error) { return Result<void>(tl::unexpected(error)); });
+  return read_packs(repository, backup, sink, propagate_error);
 }
 
 Result<std::vector<std::string>> verify_content(const Repository& repository,
@@ -254,6 +272,23 @@ Result<std::vector<std::string>> verify_content(const Repository& repository,
   return read_packs(repository, backup, sink, record_problem).map([&] {
     return std::vector(problems.begin(), problems.end());
   });
+}
+
+Result<void> verify_added_content(const Repository& repository, const StoredBackup& predecessor,
+                                  const StoredBackup& backup,
+                                  absl::flat_hash_set<FrameKey>& verified_frames) {
+  const auto visit_leaves = [&](const LeafVisitor& visit_leaf) {
+    const auto visit_unverified = [&](std::vector<BackupExtent> extents) {
+      std::erase_if(extents, [&](const BackupExtent& extent) {
+        return !verified_frames.insert(get_frame_key(*extent.frame)).second;
+      });
+      return visit_leaf(std::move(extents));
+    };
+    return visit_added_extents(repository, predecessor.manifest.root(), backup.manifest.root(),
+                               visit_unverified);
+  };
+  return download_leaves(
+      repository, visit_leaves, [](auto /*ranges*/) { return Result<void>(); }, propagate_error);
 }
 
 }  // namespace kobalt

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <functional>
 #include <span>
 #include <vector>
 
-#include "backup/repository.h"
+#include "backup/block_index.h"
 
 // Moves the blocks of a backup between a volume and a repository.
 
@@ -39,7 +40,8 @@ struct RestoredRange {
 /// Is called on several threads at once.
 using RestoreSink = std::function<Result<void>(std::span<const RestoredRange>)>;
 
-/// Passes every block that is not zeros to `sink`, once.
+/// Passes every block that is not zeros to `sink`, once. Like the following functions, it marks a
+/// pack with a damaged data frame as suspect.
 Result<void> download_content(const Repository& repository, const StoredBackup& backup,
                               const RestoreSink& sink);
 
@@ -47,5 +49,11 @@ Result<void> download_content(const Repository& repository, const StoredBackup& 
 Result<std::vector<std::string>> verify_content(const Repository& repository,
                                                 const StoredBackup& backup,
                                                 const RestoreSink& sink);
+
+/// Reads the frames of `backup` that neither `predecessor` nor `verified_frames` has, and adds them
+/// to the latter. After a success, `backup` restores if `predecessor` does.
+Result<void> verify_added_content(const Repository& repository, const StoredBackup& predecessor,
+                                  const StoredBackup& backup,
+                                  absl::flat_hash_set<FrameKey>& verified_frames);
 
 }  // namespace kobalt

@@ -1,11 +1,12 @@
 #include "backup/backup_lifecycle.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <chrono>
 
-#include "backup/block_index.h"
+#include "backup/backup_damage.h"
 #include "backup/task_pipeline.h"
 
 namespace kobalt {
@@ -21,13 +22,13 @@ std::uint64_t get_start_unix_milliseconds(BackupId id) {
   return id.sequence >> kRandomSequenceBits;
 }
 
-std::uint64_t generate_sequence(const StoredBackup* base) {
+std::uint64_t generate_sequence(std::uint64_t previous_sequence) {
   std::uint32_t random = 0;
   generate_random_bytes(std::as_writable_bytes(std::span(&random, 1)));
   const auto now = std::chrono::duration_cast<std::chrono::milliseconds>(
       std::chrono::system_clock::now().time_since_epoch());
-  const std::uint64_t start = std::max<std::uint64_t>(
-      now.count(), base == nullptr ? 0 : get_start_unix_milliseconds(base->id) + 1);
+  const std::uint64_t start =
+      std::max<std::uint64_t>(now.count(), (previous_sequence >> kRandomSequenceBits) + 1);
   return start << kRandomSequenceBits | random % (1U << kRandomSequenceBits);
 }
 
@@ -70,6 +71,42 @@ Result<void> begin_backup(const Repository& repository, const StoredBackup& back
   }
   return base->id.family == backup.id.family ? expect_record(repository, base->id, Kind::kBegin)
                                              : check_not_condemned(repository, base->id);
+}
+
+Result<void> expect_content(const Repository& repository, const std::string& key,
+                            const std::string& expected) {
+  const Result<std::string> content = repository.get_store().get_object(key, {});
+  if (content ? *content != expected : content.error().code == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kCorrupted, "object {} is {}", key,
+                      content ? "damaged" : "missing");
+  }
+  return content.map([](const std::string& /*text*/) {});
+}
+
+Result<void> verify_template_records(const Repository& repository, const StoredBackup& backup) {
+  if (backup.manifest.template_id().empty()) {
+    return {};
+  }
+  return BackupId::parse_text(backup.manifest.template_id()).and_then([&](BackupId id) {
+    return expect_content(repository, get_pin_prefix(id) + backup.id.format_text(), "")
+        .and_then([&] { return repository.read_manifest(id); })
+        .map_error([&](const Error& error) {
+          return error.code == ErrorCode::kNotFound
+                     ? Error{ErrorCode::kCorrupted,
+                             fmt::format("object {} is missing",
+                                         get_record_key(id, Kind::kManifest))}
+                     : error;
+        })
+        .and_then([&](const StoredBackup& origin) { return verify_records(repository, origin); });
+  });
+}
+
+/// Covers the objects that the backup shares, and those that it has just written.
+Result<void> check_objects(const Repository& repository, const StoredBackup& backup) {
+  return DamageFinder(repository).find_damage(backup).and_then([&](const BackupDamage& damage) {
+    return damage.problem.empty() ? verify_template_records(repository, backup)
+                                  : make_error(ErrorCode::kCorrupted, "{}", damage.problem);
+  });
 }
 
 /// Deletes the pin of backup `id`, and then releases the template, if `record` names one.
@@ -183,12 +220,21 @@ Result<bool> collect_once(const Repository& repository, std::uint64_t family) {
   KeySet visited_nodes;
   KeySet live_packs;
   Result<void> result;
+  // A backup with a damaged index may refer to any pack that precedes those of later backups.
+  std::string first_collectable_key;
   for (const auto& [id, records] : *listing) {
     if (result && records.has_begin) {
       result = mark_packs(repository, id, visited_nodes, live_packs);
+      if (get_error_code(result) == ErrorCode::kCorrupted) {
+        first_collectable_key = fmt::format("{}{:016x}", get_pack_prefix(family), id.sequence + 1);
+        result = {};
+      }
     }
   }
-  std::erase_if(*packs, [&](const std::string& key) { return live_packs.contains(key); });
+  std::erase_if(*packs, [&](const std::string& key) {
+    return key < first_collectable_key ||
+           live_packs.contains(absl::StripSuffix(key, kSuspectSuffix));
+  });
   result = result.and_then([&] { return delete_objects(store, *packs); });
   for (const auto& entry : *listing) {
     // A page of the listing may end between the records of a backup that is just being written.
@@ -205,8 +251,10 @@ Result<bool> collect_once(const Repository& repository, std::uint64_t family) {
 
 Result<StoredBackup> write_backup(const Repository& repository, std::uint64_t family,
                                   proto::BackupManifest manifest, const StoredBackup* base,
-                                  BackupSource& source) {
-  StoredBackup backup{{family, generate_sequence(base)}, std::move(manifest)};
+                                  BackupSource& source, const BackupWriteOptions& options) {
+  const std::uint64_t previous_sequence =
+      std::max(options.previous_sequence, base == nullptr ? 0 : base->id.sequence);
+  StoredBackup backup{{family, generate_sequence(previous_sequence)}, std::move(manifest)};
   if (base != nullptr) {
     KOBALT_CHECK(base->id.family == family || base->manifest.is_template());
     KOBALT_CHECK(base->manifest.size_bytes() <= backup.manifest.size_bytes());
@@ -216,6 +264,15 @@ Result<StoredBackup> write_backup(const Repository& repository, std::uint64_t fa
   }
   return begin_backup(repository, backup, base)
       .and_then([&] { return upload_content(repository, source, backup); })
+      .and_then([&] { return check_objects(repository, backup); })
+      .or_else([&](const Error& error) -> Result<void> {
+        // A collection deletes the packs and the pin of an aborted backup.
+        return (error.code == ErrorCode::kCorrupted
+                    ? expect_record(repository, backup.id, Kind::kBegin)
+                    : Result<void>())
+            .and_then([&]() -> Result<void> { return tl::unexpected(error); });
+      })
+      .and_then(options.check_source)
       .and_then(
           [&] { return repository.write_record(backup.id, Kind::kManifest, backup.manifest); })
       .or_else([&](const Error& /*error*/) {
@@ -232,31 +289,9 @@ Result<StoredBackup> write_backup(const Repository& repository, std::uint64_t fa
 }
 
 Result<void> verify_records(const Repository& repository, const StoredBackup& backup) {
-  const auto expect_content = [&](const std::string& key, const std::string& expected) {
-    const Result<std::string> content = repository.get_store().get_object(key, {});
-    if (content ? *content != expected : content.error().code == ErrorCode::kNotFound) {
-      return Result<void>(make_error(ErrorCode::kCorrupted, "object {} is {}", key,
-                                     content ? "damaged" : "missing"));
-    }
-    return content.map([](const std::string& /*text*/) {});
-  };
-  const std::string& template_id = backup.manifest.template_id();
-  Result<void> result = expect_content(get_record_key(backup.id, Kind::kBegin), template_id);
-  if (!result || template_id.empty()) {
-    return result;
-  }
-  return BackupId::parse_text(template_id).and_then([&](BackupId id) {
-    return expect_content(get_pin_prefix(id) + backup.id.format_text(), "")
-        .and_then([&] { return repository.read_manifest(id); })
-        .map_error([&](const Error& error) {
-          return error.code == ErrorCode::kNotFound
-                     ? Error{ErrorCode::kCorrupted,
-                             fmt::format("object {} is missing",
-                                         get_record_key(id, Kind::kManifest))}
-                     : error;
-        })
-        .and_then([&](const StoredBackup& origin) { return verify_records(repository, origin); });
-  });
+  return expect_content(repository, get_record_key(backup.id, Kind::kBegin),
+                        backup.manifest.template_id())
+      .and_then([&] { return verify_template_records(repository, backup); });
 }
 
 Result<void> unlink_backup(const Repository& repository, BackupId id) {
@@ -307,7 +342,8 @@ Result<bool> collect_garbage(const Repository& repository, std::uint64_t family)
 }
 
 Result<void> visit_backups(const Repository& repository, const BackupListing& listing,
-                           absl::FunctionRef<void(Result<StoredBackup>)> visitor) {
+                           absl::FunctionRef<void(Result<StoredBackup>)> visitor,
+                           int max_unreadable_count) {
   std::vector<BackupId> ids;
   for (const auto& [id, records] : listing) {
     if (records.is_complete()) {
@@ -318,11 +354,17 @@ Result<void> visit_backups(const Repository& repository, const BackupListing& li
     return Result<Result<StoredBackup>>(tl::in_place, repository.read_manifest(id));
   };
   return process_in_parallel(ids, read_manifest, [&](Result<StoredBackup> backup) -> Result<void> {
-    if (backup || backup.error().code == ErrorCode::kCorrupted) {
-      visitor(std::move(backup));
-    } else if (backup.error().code != ErrorCode::kNotFound) {
+    if (backup) {
+      backup->is_damaged = listing.at(backup->id).has_damage;
+    }
+    const std::optional<ErrorCode> code = get_error_code(backup);
+    if (code == ErrorCode::kNotFound) {
+      return {};
+    }
+    if (code && code != ErrorCode::kCorrupted && max_unreadable_count-- == 0) {
       return forward_error(backup);
     }
+    visitor(std::move(backup));
     return {};
   });
 }

@@ -10,13 +10,21 @@
 
 namespace kobalt {
 
+struct BackupWriteOptions {
+  /// The highest sequence in the family. The backup gets a higher one, whatever the clock says.
+  std::uint64_t previous_sequence = 0;
+  /// Runs on the calling thread, last before the manifest's upload. An error aborts the backup.
+  std::function<Result<void>()> check_source = [] { return Result<void>(); };
+};
+
 /// Stores `source`, whose changes are relative to `base`, or to zeros without one. The base is in
 /// the same `family`, or else a template. Fails with kConflict if it is being deleted, or if
-/// another process has aborted this backup. A failure after the manifest's upload may leave the
+/// another process has aborted this backup, and with kCorrupted if the backup would need an object
+/// that is missing or known to be damaged. A failure after the manifest's upload may leave the
 /// backup complete.
 Result<StoredBackup> write_backup(const Repository& repository, std::uint64_t family,
                                   proto::BackupManifest manifest, const StoredBackup* base,
-                                  BackupSource& source);
+                                  BackupSource& source, const BackupWriteOptions& options = {});
 
 /// Fails with kCorrupted unless the records that keep the backup's template are intact.
 Result<void> verify_records(const Repository& repository, const StoredBackup& backup);
@@ -37,8 +45,10 @@ Result<void> release_template(const Repository& repository, BackupId id);
 Result<bool> collect_garbage(const Repository& repository, std::uint64_t family);
 
 /// Passes the complete backups of `listing`, templates included, to `visitor` in ascending order.
-/// It receives an error for each one whose manifest is damaged.
+/// It receives an error for each one whose manifest is damaged, and for up to
+/// `max_unreadable_count` whose manifests the target fails to send.
 Result<void> visit_backups(const Repository& repository, const BackupListing& listing,
-                           absl::FunctionRef<void(Result<StoredBackup>)> visitor);
+                           absl::FunctionRef<void(Result<StoredBackup>)> visitor,
+                           int max_unreadable_count = 0);
 
 }  // namespace kobalt

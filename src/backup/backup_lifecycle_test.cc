@@ -8,7 +8,8 @@
 #include <set>
 #include <thread>
 
-#include "backup/block_index.h"
+#include "backup/backup_assessment.h"
+#include "backup/backup_retention.h"
 #include "base/random.h"
 
 namespace kobalt {
@@ -516,6 +517,63 @@ TEST_F(BackupLifecycleTest, VerificationNamesEachDamagedPack) {
       EXPECT_THAT(verify_content(repository_, backup, [](auto) { return Result<void>(); }).value(),
                   testing::Contains(HasSubstr(key)));
     }
+  }
+}
+
+TEST_F(BackupLifecycleTest, BackupThatWouldLackAPackIsNotStored) {
+  first_ = add_backup(repository_, nullptr).value();
+  const Objects intact = objects_;
+  const auto keys = repository_.get_store().list_keys(get_pack_prefix(kFamily), 10).value();
+  for (const std::string& key : keys) {
+    objects_ = intact;
+    objects_.erase(key);
+    EXPECT_EQ(get_error_code(add_backup(repository_, &first_)), ErrorCode::kCorrupted);
+    const std::vector<StoredBackup> backups = assess_backups(repository_, kFamily).value();
+    ASSERT_EQ(backups.size(), 1);
+    EXPECT_TRUE(backups[0].is_damaged);
+  }
+}
+
+TEST_F(BackupLifecycleTest, RetentionExpiresNoBackupThatRestoresUnlessAKeptOneDoes) {
+  const auto is_restorable = [&](const StoredBackup& backup) {
+    // A restore would mark the pack as suspect.
+    Objects copy = objects_;
+    const Repository repository(std::make_shared<MemoryStore>(copy), kKey);
+    return download_content(repository, backup, [](auto) { return Result<void>(); }).has_value();
+  };
+  std::vector<StoredBackup> backups{add_backup(repository_, nullptr).value()};
+  for (int count = 0; count < 4; ++count) {
+    backups.push_back(add_backup(repository_, &backups.back()).value());
+  }
+  EXPECT_THAT(select_expired_backups(repository_, backups.back(), 3).value(),
+              testing::ElementsAre(backups[0].id, backups[1].id));
+  const Objects intact = objects_;
+  const auto keys = repository_.get_store().list_keys(get_pack_prefix(kFamily), 100).value();
+  for (int round = 0; round < 60; ++round) {
+    objects_ = intact;
+    const std::string& key = keys[random_.generate_uint64() % keys.size()];
+    objects_[key][random_.generate_uint64() % objects_[key].size()] ^= 1;
+    objects_.erase(round % 4 == 0 ? keys[random_.generate_uint64() % keys.size()] : "");
+    const auto store = std::make_shared<MemoryStore>(objects_);
+    if (round % 3 == 0) {
+      store->refuse_puts();
+    }
+    const std::size_t expired_count =
+        select_expired_backups(Repository(store, kKey), backups.back(), 1 + round / 30)
+            .value_or(std::vector<BackupId>())
+            .size();
+    EXPECT_EQ(std::ranges::any_of(backups, is_restorable),
+              std::ranges::any_of(std::span(backups).subspan(expired_count), is_restorable));
+  }
+}
+
+TEST_F(BackupLifecycleTest, HoldKeepsAnExpiredBackupUntilItsTimeout) {
+  prepare_chain();
+  objects_[get_hold_key(first_.id, 1, 1000)] = "";
+  for (const bool has_timed_out : {false, true}) {
+    const std::uint64_t time = 999 + kHoldTimeout.count() + (has_timed_out ? 1 : 0);
+    ASSERT_TRUE(unlink_expired_backups(repository_, {first_.id}, time));
+    EXPECT_EQ(repository_.read_backup(first_.id).has_value(), !has_timed_out);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "backup/repository.h"
@@ -14,6 +15,13 @@ namespace kobalt {
 inline constexpr std::uint32_t kBlocksPerLeaf = 16384;
 inline constexpr std::uint64_t kLeafBytes = std::uint64_t{kBlocksPerLeaf} * kBlockBytes;
 inline constexpr std::uint32_t kLeavesPerDirectory = 256;
+
+/// The family, the sequence, the pack's index and the offset.
+using FrameKey = std::tuple<std::uint64_t, std::uint64_t, std::uint32_t, std::uint32_t>;
+
+inline FrameKey get_frame_key(const proto::FrameLocation& frame) {
+  return {frame.family(), frame.sequence(), frame.pack_index(), frame.offset_bytes()};
+}
 
 /// Consecutive blocks within one leaf.
 struct BackupExtent {
@@ -32,10 +40,12 @@ Result<std::vector<BackupExtent>> read_leaf(const Repository& repository, std::u
 /// Returns a leaf of `extents`, of which later ones replace earlier ones.
 proto::BackupLeaf build_leaf(std::span<const BackupExtent> extents);
 
+using LeafVisitor = std::function<Result<void>(std::vector<BackupExtent>)>;
+
 struct BackupIndexVisitor {
   /// Returns whether to read the directory or leaf.
   std::function<bool(const proto::FrameLocation&)> enter_node;
-  std::function<Result<void>(std::vector<BackupExtent>)> visit_leaf;
+  LeafVisitor visit_leaf;
   /// Receives each failure to read a node. If it succeeds, the node is skipped.
   std::function<Result<void>(const Error&)> handle_error;
 };
@@ -50,5 +60,11 @@ Result<void> visit_index_differences(const Repository& repository,
                                      const proto::BackupDirectory& left_root,
                                      const proto::BackupDirectory& right_root,
                                      const std::function<Result<void>(ByteRange)>& visitor);
+
+/// Visits, leaf by leaf, the extents of `new_root` in frames to which `old_root` does not refer.
+Result<void> visit_added_extents(const Repository& repository,
+                                 const proto::BackupDirectory& old_root,
+                                 const proto::BackupDirectory& new_root,
+                                 const LeafVisitor& visitor);
 
 }  // namespace kobalt

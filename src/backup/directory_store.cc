@@ -1,5 +1,6 @@
 #include "backup/directory_store.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -7,6 +8,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <random>
 
 #include "transfer/descriptor_io.h"
 
@@ -22,42 +24,132 @@ tl::unexpected<Error> make_file_error(std::string_view action, const Path& path)
   return make_system_error(code, fmt::format("cannot {} {}", action, path.string()));
 }
 
-/// A `lock_operation` of 0 takes no lock.
-Result<FileDescriptor> open_directory(const Path& path, int lock_operation = 0) {
-  FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.is_open() ||
-      (lock_operation != 0 && ::flock(directory.get_number(), lock_operation) != 0)) {
-    return make_file_error("open", path);
+/// Files are opened relative to it, so that a request stays within one file system.
+struct OpenDirectory {
+  FileDescriptor descriptor;
+  /// For error messages.
+  Path path;
+
+  [[nodiscard]] int get_number() const { return descriptor.get_number(); }
+};
+
+/// A null `parent` is the working directory.
+Result<OpenDirectory> open_directory(const OpenDirectory* parent, const Path& name) {
+  OpenDirectory directory{FileDescriptor(), parent == nullptr ? name : parent->path / name};
+  directory.descriptor =
+      FileDescriptor(::openat(parent == nullptr ? AT_FDCWD : parent->get_number(), name.c_str(),
+                              O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.descriptor.is_open()) {
+    return make_file_error("open", directory.path);
   }
   return directory;
 }
 
-Result<void> flush_directory(const Path& path) {
-  return open_directory(path).and_then([&](const FileDescriptor& directory) -> Result<void> {
-    return ::fsync(directory.get_number()) == 0 ? Result<void>() : make_file_error("flush", path);
-  });
+Result<void> acquire_lock(const OpenDirectory& directory, int operation) {
+  return ::flock(directory.get_number(), operation) == 0 ? Result<void>()
+                                                         : make_file_error("lock", directory.path);
+}
+
+Result<void> flush_directory(const OpenDirectory& directory) {
+  return ::fsync(directory.get_number()) == 0 ? Result<void>()
+                                              : make_file_error("flush", directory.path);
+}
+
+/// Opens `path` below `directory`, and durably creates its missing components if `may_create`.
+/// Fails with kNotFound only if a component has no entry, so not for a dangling link.
+Result<OpenDirectory> open_descendant(OpenDirectory directory, const Path& path, bool may_create) {
+  for (const Path& name : path) {
+    if (name.empty()) {
+      continue;
+    }
+    struct stat attributes{};
+    if (::fstatat(directory.get_number(), name.c_str(), &attributes, AT_SYMLINK_NOFOLLOW) != 0) {
+      if (errno != ENOENT || !may_create) {
+        return make_file_error("open", directory.path / name);
+      }
+      if (::mkdirat(directory.get_number(), name.c_str(), 0777) != 0 && errno != EEXIST) {
+        return make_file_error("create", directory.path / name);
+      }
+      if (const Result<void> flushed = flush_directory(directory); !flushed) {
+        return forward_error(flushed);
+      }
+    }
+    Result<OpenDirectory> child = open_directory(&directory, name);
+    if (!child) {
+      return make_error(ErrorCode::kIoError, "{}", child.error().message);
+    }
+    directory = std::move(*child);
+  }
+  return directory;
 }
 
 Result<void> create_directory_durably(const Path& path) {
   if (::access(path.c_str(), F_OK) == 0) {
     return {};
   }
-  return create_directory_durably(path.parent_path()).and_then([&]() -> Result<void> {
-    if (::mkdir(path.c_str(), 0777) != 0 && errno != EEXIST) {
-      return make_file_error("create", path);
-    }
-    return flush_directory(path.parent_path());
-  });
+  return create_directory_durably(path.parent_path())
+      .and_then([&] { return open_directory(nullptr, path.parent_path()); })
+      .and_then([&](OpenDirectory parent) {
+        return open_descendant(std::move(parent), path.filename(), /*may_create=*/true);
+      })
+      .map([](const OpenDirectory& /*created*/) {});
 }
 
-Result<void> write_flushed_file(const Path& path, ByteSpan data) {
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
+Result<void> replace_file(const OpenDirectory& directory, const Path& name, ByteSpan data) {
+  const int number = directory.get_number();
+  // Threads of different machines may have the same id.
+  const std::string temporary_name =
+      fmt::format("{}.{}.partial", name.string(), std::random_device()());
+  const Path temporary_path = directory.path / temporary_name;
+  const FileDescriptor file(
+      ::openat(number, temporary_name.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
   if (!file.is_open()) {
-    return make_file_error("create", path);
+    return make_file_error("create", temporary_path);
   }
-  return write_at_offset(file, path, 0, data).and_then([&]() -> Result<void> {
-    return ::fdatasync(file.get_number()) == 0 ? Result<void>() : make_file_error("flush", path);
-  });
+  return write_at_offset(file, temporary_path, 0, data)
+      .and_then([&]() -> Result<void> {
+        if (::fdatasync(file.get_number()) != 0) {
+          return make_file_error("flush", temporary_path);
+        }
+        if (::renameat(number, temporary_name.c_str(), number, name.c_str()) == 0) {
+          return flush_directory(directory);
+        }
+        // A collection deletes the partial records of a backup that has not begun.
+        return errno == ENOENT
+                   ? make_error(ErrorCode::kConflict, "another process has deleted {} meanwhile",
+                                temporary_path.string())
+                   : make_file_error("create", directory.path / name);
+      })
+      .or_else([&](const Error& /*error*/) { ::unlinkat(number, temporary_name.c_str(), 0); });
+}
+
+Result<std::string> read_file(const OpenDirectory& directory, const Path& name,
+                              std::optional<ByteRange> range) {
+  const Path path = directory.path / name;
+  const FileDescriptor file(::openat(directory.get_number(), name.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat attributes{};
+  if (!file.is_open() || ::fstat(file.get_number(), &attributes) != 0) {
+    return make_file_error("open", path);
+  }
+  const ByteRange selected =
+      range.value_or(ByteRange{0, static_cast<std::uint64_t>(attributes.st_size)});
+  std::string data(std::min(selected.size_bytes, ObjectStore::kMaxObjectBytes), '\0');
+  for (std::size_t offset = 0; offset < data.size();) {
+    const ssize_t read_bytes = ::pread(file.get_number(), &data[offset], data.size() - offset,
+                                       static_cast<off_t>(selected.offset_bytes + offset));
+    if (read_bytes < 0) {
+      return make_file_error("read", path);
+    }
+    if (read_bytes == 0) {
+      data.resize(offset);
+    }
+    offset += read_bytes;
+  }
+  return data;
+}
+
+Result<void> ignore_absence(const Error& error) {
+  return error.code == ErrorCode::kNotFound ? Result<void>() : tl::unexpected(error);
 }
 
 class DirectoryStore final : public ObjectStore {
@@ -67,95 +159,129 @@ class DirectoryStore final : public ObjectStore {
         check_cancellation_(options.check_cancellation) {}
 
   Result<void> put_object(const std::string& key, ByteSpan data) override {
-    const Path path = root_ / key;
-    const Path temporary_path = fmt::format("{}.{}.partial", path.string(), ::gettid());
-    return check_cancellation_()
-        .and_then([&] { return create_directory_durably(path.parent_path()); })
-        .and_then([&] { return write_flushed_file(temporary_path, data); })
-        .and_then([&]() -> Result<void> {
-          if (::rename(temporary_path.c_str(), path.c_str()) != 0) {
-            return make_file_error("create", path);
-          }
-          return flush_directory(path.parent_path());
-        })
-        .or_else([&](const Error& /*error*/) { ::unlink(temporary_path.c_str()); });
+    return open_parent(key, /*may_create=*/true).and_then([&](const OpenDirectory& parent) {
+      return replace_file(parent, Path(key).filename(), data);
+    });
+  }
+
+  Result<void> create_object(const std::string& key, ByteSpan data) override {
+    const Path name = Path(key).filename();
+    return open_parent(key, /*may_create=*/true).and_then([&](const OpenDirectory& parent) {
+      return acquire_lock(parent, LOCK_EX).and_then([&]() -> Result<void> {
+        if (::faccessat(parent.get_number(), name.c_str(), F_OK, 0) == 0) {
+          return {};
+        }
+        return errno == ENOENT ? replace_file(parent, name, data)
+                               : make_file_error("open", parent.path / name);
+      });
+    });
   }
 
   Result<std::string> get_object(const std::string& key, std::optional<ByteRange> range) override {
-    if (const Result<void> running = check_cancellation_(); !running) {
-      return forward_error(running);
-    }
-    const Path path = root_ / key;
-    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    struct stat attributes{};
-    if (!file.is_open() || ::fstat(file.get_number(), &attributes) != 0) {
-      return make_file_error("open", path);
-    }
-    const ByteRange selected =
-        range.value_or(ByteRange{0, static_cast<std::uint64_t>(attributes.st_size)});
-    std::string data(std::min(selected.size_bytes, kMaxObjectBytes), '\0');
-    for (std::size_t offset = 0; offset < data.size();) {
-      const ssize_t read_bytes = ::pread(file.get_number(), &data[offset], data.size() - offset,
-                                         static_cast<off_t>(selected.offset_bytes + offset));
-      if (read_bytes < 0) {
-        return make_file_error("read", path);
-      }
-      if (read_bytes == 0) {
-        data.resize(offset);
-      }
-      offset += read_bytes;
-    }
-    return data;
+    return open_parent(key).and_then([&](const OpenDirectory& parent) {
+      return read_file(parent, Path(key).filename(), range);
+    });
   }
 
   Result<void> delete_object(const std::string& key) override {
-    const Path path = root_ / key;
-    // readdir has no order, so a deletion waits for the listings instead.
-    const Result<void> result =
-        check_cancellation_()
-            .and_then([&] { return open_directory(path.parent_path(), LOCK_EX); })
-            .and_then([&](const FileDescriptor& /*lock*/) -> Result<void> {
-              return ::unlink(path.c_str()) == 0 ? Result<void>() : make_file_error("delete", path);
-            })
-            .and_then([&] { return flush_directory(path.parent_path()); });
-    return get_error_code(result) == ErrorCode::kNotFound ? Result<void>() : result;
+    const Path name = Path(key).filename();
+    return open_parent(key)
+        .and_then([&](const OpenDirectory& parent) {
+          // readdir has no order, so a deletion waits for the listings instead.
+          return acquire_lock(parent, LOCK_EX).and_then([&]() -> Result<void> {
+            if (::unlinkat(parent.get_number(), name.c_str(), 0) != 0) {
+              return make_file_error("delete", parent.path / name);
+            }
+            ::flock(parent.get_number(), LOCK_UN);
+            return flush_directory(parent);
+          });
+        })
+        .or_else(ignore_absence);
   }
 
   Result<std::vector<std::string>> list_keys(const std::string& prefix,
                                              std::size_t max_count) override {
     std::vector<std::string> keys;
-    return append_keys(prefix, max_count, keys).map([&] {
-      std::ranges::sort(keys);
-      return std::move(keys);
-    });
+    const Result<OpenDirectory> directory = open_parent(prefix);
+    return (directory ? append_keys(*directory, prefix, max_count, keys)
+                      : ignore_absence(directory.error()))
+        .map([&] {
+          std::ranges::sort(keys);
+          return std::move(keys);
+        });
   }
 
+  void expect_descriptor(const std::string& content) override { expected_descriptor_ = content; }
+
  private:
-  Result<void> append_keys(const std::string& prefix, std::size_t max_count,
-                           std::vector<std::string>& keys) const {
-    const Path path = root_ / prefix;
-    const Result<FileDescriptor> lock = open_directory(path, LOCK_SH);
-    if (!lock) {
-      return lock.error().code == ErrorCode::kNotFound ? Result<void>() : forward_error(lock);
+  Result<OpenDirectory> open_root(bool may_create) const {
+    if (!expected_descriptor_) {
+      return (may_create ? create_directory_durably(root_) : Result<void>()).and_then([&] {
+        return open_directory(nullptr, root_);
+      });
     }
-    std::error_code error;
-    Result<void> result = check_cancellation_();
-    for (std::filesystem::directory_iterator entry(path, error), end;
-         result && !error && entry != end && keys.size() < max_count; entry.increment(error)) {
-      const std::string key = prefix + entry->path().filename().string();
-      if (std::error_code ignored; entry->is_directory(ignored)) {
-        result = append_keys(key + "/", max_count, keys);
+    Result<OpenDirectory> root = open_directory(nullptr, root_);
+    const Result<std::string> descriptor =
+        root.and_then([](const auto& opened) { return read_file(opened, kDescriptorKey, {}); });
+    if (!descriptor || *descriptor != *expected_descriptor_) {
+      return make_error(ErrorCode::kUnavailable,
+                        "{} no longer holds the backup repository, and may be unmounted: {}",
+                        root_.string(),
+                        descriptor ? "it has another descriptor" : descriptor.error().message);
+    }
+    return root;
+  }
+
+  Result<OpenDirectory> open_parent(const Path& key, bool may_create = false) const {
+    return check_cancellation_()
+        .and_then([&] { return open_root(may_create); })
+        .and_then([&](OpenDirectory root) {
+          return open_descendant(std::move(root), key.parent_path(), may_create);
+        });
+  }
+
+  Result<void> append_keys(const OpenDirectory& directory, const std::string& prefix,
+                           std::size_t max_count, std::vector<std::string>& keys) const {
+    Result<void> result =
+        check_cancellation_().and_then([&] { return acquire_lock(directory, LOCK_SH); });
+    const auto close_stream = [](DIR* stream) { ::closedir(stream); };
+    const std::unique_ptr<DIR, decltype(close_stream)> stream(
+        ::fdopendir(::fcntl(directory.get_number(), F_DUPFD_CLOEXEC, 0)));
+    if (!stream) {
+      return make_system_error(ErrorCode::kIoError, "cannot list " + directory.path.string());
+    }
+    while (result && keys.size() < max_count) {
+      errno = 0;
+      const dirent* entry = ::readdir(stream.get());  // NOLINT(concurrency-mt-unsafe): own stream
+      if (entry == nullptr) {
+        return errno == 0 ? result
+                          : make_system_error(ErrorCode::kIoError,
+                                              "cannot list " + directory.path.string());
+      }
+      const std::string name = entry->d_name;
+      if (name == "." || name == "..") {
+        continue;
+      }
+      struct stat attributes{};
+      if (entry->d_type != DT_REG &&
+          ::fstatat(directory.get_number(), name.c_str(), &attributes, 0) != 0) {
+        // A writer renames its partial file without the lock.
+        const Result<void> failure = make_file_error("open", directory.path / name);
+        result = entry->d_type == DT_UNKNOWN ? ignore_absence(failure.error()) : failure;
+      } else if (S_ISDIR(attributes.st_mode)) {
+        result = open_directory(&directory, name).and_then([&](const OpenDirectory& child) {
+          return append_keys(child, prefix + name + "/", max_count, keys);
+        });
       } else {
-        keys.push_back(key);
+        keys.push_back(prefix + name);
       }
     }
-    return error ? make_error(ErrorCode::kIoError, "cannot list {}: {}", path.string(),
-                              error.message())
-                 : result;
+    return result;
   }
 
   Path root_;
   std::function<Result<void>()> check_cancellation_;
+  std::optional<std::string> expected_descriptor_;
 };
 
 }  // namespace
@@ -171,6 +297,12 @@ Result<std::unique_ptr<ObjectStore>> open_directory_store(const ObjectStoreOptio
                       "a directory target has no endpoint, region or credentials file");
   }
   return std::make_unique<DirectoryStore>(options);
+}
+
+Result<FileDescriptor> lock_directory(const std::filesystem::path& path) {
+  return open_directory(nullptr, path).and_then([](OpenDirectory directory) {
+    return acquire_lock(directory, LOCK_EX).map([&] { return std::move(directory.descriptor); });
+  });
 }
 
 }  // namespace kobalt

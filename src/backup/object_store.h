@@ -13,6 +13,8 @@
 
 namespace kobalt {
 
+inline constexpr const char* kDescriptorKey = "repository";
+
 /// The objects of a backup target. Every method blocks and is thread-safe, and sees the effects of
 /// the calls that have returned before it, in any process.
 class ObjectStore {
@@ -24,6 +26,10 @@ class ObjectStore {
 
   /// Atomic and durable.
   virtual Result<void> put_object(const std::string& key, ByteSpan data) = 0;
+  /// Like put_object, but keeps an existing object, unless an S3 server lacks conditional writes.
+  virtual Result<void> create_object(const std::string& key, ByteSpan data) {
+    return put_object(key, data);
+  }
   /// Fails with kNotFound. The result is shorter than `range` if the object ends earlier.
   virtual Result<std::string> get_object(const std::string& key,
                                          std::optional<ByteRange> range) = 0;
@@ -34,6 +40,10 @@ class ObjectStore {
   /// before that deletion and still exists.
   virtual Result<std::vector<std::string>> list_keys(const std::string& prefix,
                                                      std::size_t max_count) = 0;
+
+  /// If the store's path can come to mean another file system, each later request fails with
+  /// kUnavailable unless the object kDescriptorKey has this content. Not thread-safe.
+  virtual void expect_descriptor(const std::string& /*content*/) {}
 };
 
 struct ObjectStoreOptions {

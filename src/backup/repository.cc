@@ -7,6 +7,7 @@
 #include <array>
 #include <charconv>
 #include <cstring>
+#include <set>
 
 #include "backup/directory_store.h"
 #include "backup/s3_store.h"
@@ -20,7 +21,8 @@ constexpr std::size_t kIdPartLength = 16;
 constexpr std::size_t kIdLength = 2 * kIdPartLength + 1;
 constexpr std::string_view kRecordPrefix = "backups/";
 constexpr std::string_view kFormatLine = "kobalt backup repository 1\n";
-constexpr const char* kDescriptorKey = "repository";
+/// Bounds the requests that a wrong key file costs.
+constexpr std::size_t kMaxProbedFamilyCount = 100;
 
 std::string encode_secret(const Secret& secret) {
   return absl::BytesToHexString(std::string(to_string_view(secret))) + "\n";
@@ -49,9 +51,17 @@ Result<Secret> obtain_key(const std::string& path) {
   if (get_error_code(existing) != ErrorCode::kNotFound) {
     return existing;
   }
-  Secret key;
-  generate_random_bytes(key);
-  return write_private_file(path, encode_secret(key)).map([&] { return key; });
+  // A concurrent command must not replace the key with which this one initializes a target.
+  return lock_directory(std::filesystem::absolute(path).parent_path())
+      .and_then([&](const FileDescriptor& /*lock*/) {
+        existing = read_key_file(path);
+        if (get_error_code(existing) != ErrorCode::kNotFound) {
+          return existing;
+        }
+        Secret key;
+        generate_random_bytes(key);
+        return write_private_file(path, encode_secret(key)).map([&] { return key; });
+      });
 }
 
 Result<std::unique_ptr<ObjectStore>> open_store(const ObjectStoreOptions& options) {
@@ -69,12 +79,16 @@ Result<void> initialize_store(ObjectStore& store, const std::string& url,
                               const std::string& key_path) {
   const Result<std::vector<std::string>> keys = store.list_keys(std::string(kRecordPrefix), 1);
   if (keys && !keys->empty()) {
+    // Another process may have initialized it meanwhile.
+    if (store.get_object(kDescriptorKey, {})) {
+      return {};
+    }
     return make_error(ErrorCode::kCorrupted, "{} has backups, but the object '{}' is missing", url,
                       kDescriptorKey);
   }
   return keys.and_then([&](const auto& /*keys*/) { return obtain_key(key_path); })
       .and_then([&](const Secret& key) {
-        return store.put_object(kDescriptorKey, to_byte_span(make_descriptor(key)));
+        return store.create_object(kDescriptorKey, to_byte_span(make_descriptor(key)));
       });
 }
 
@@ -105,7 +119,8 @@ std::string BackupId::format_text() const {
 }
 
 std::string get_record_key(BackupId id, BackupRecordKind kind) {
-  static constexpr std::array kSuffixes{"begin", "manifest", "tombstone", "bridge", "permit"};
+  static constexpr std::array kSuffixes{"begin",  "manifest", "tombstone", "bridge",
+                                        "permit", "damage",   "hold"};
   return fmt::format("{}{:016x}/{:016x}.{}", kRecordPrefix, id.family, id.sequence,
                      kSuffixes.at(static_cast<std::size_t>(kind)));
 }
@@ -143,11 +158,44 @@ Result<Repository> Repository::open_target(const ObjectStoreOptions& options,
     return make_error(key.error().code, "{} needs the key file with which it was created: {}",
                       options.url, key.error().message);
   }
-  if (*descriptor != make_descriptor(*key)) {
+  (*store)->expect_descriptor(*descriptor);
+  Repository repository(std::move(*store), *key);
+  repository.descriptor_ = *descriptor;
+  // Without conditional writes, a concurrent initialization may have replaced the descriptor.
+  const Result<bool> is_accepted =
+      *descriptor == make_descriptor(*key) ? true : repository.can_decode_manifest();
+  if (is_accepted && !*is_accepted) {
     return make_error(ErrorCode::kPermissionDenied, "{} is not the key file of {}", key_path,
                       options.url);
   }
-  return Repository(std::move(*store), *key);
+  return is_accepted.map([&](bool /*is_accepted*/) { return repository; });
+}
+
+Result<bool> Repository::can_decode_manifest() const {
+  return list_records({}).and_then([&](const BackupListing& listing) -> Result<bool> {
+    std::set<std::uint64_t> families;
+    for (const auto& [id, records] : listing) {
+      if (!records.is_complete() || families.size() == kMaxProbedFamilyCount ||
+          !families.insert(id.family).second) {
+        continue;
+      }
+      const Result<StoredBackup> backup = read_manifest(id);
+      if (const auto code = get_error_code(backup);
+          code != ErrorCode::kCorrupted && code != ErrorCode::kNotFound) {
+        return backup.map([](const StoredBackup& /*decoded*/) { return true; });
+      }
+    }
+    return false;
+  });
+}
+
+Result<void> Repository::check_descriptor() const {
+  const Result<std::string> descriptor = store_->get_object(kDescriptorKey, {});
+  if (descriptor ? *descriptor != descriptor_ : descriptor.error().code == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kUnavailable, "the target's object '{}' was {} meanwhile",
+                      kDescriptorKey, descriptor ? "replaced" : "deleted");
+  }
+  return descriptor.map([](const std::string& /*content*/) {});
 }
 
 Result<Repository> Repository::initialize_target(const ObjectStoreOptions& options,
@@ -183,6 +231,7 @@ Result<BackupListing> Repository::list_records(std::optional<std::uint64_t> fami
         records.has_permit |= key == get_record_key(*id, BackupRecordKind::kPermit);
         records.has_tombstone |= key == get_record_key(*id, BackupRecordKind::kTombstone);
         records.has_bridge |= key == get_record_key(*id, BackupRecordKind::kBridge);
+        records.has_damage |= key == get_record_key(*id, BackupRecordKind::kDamage);
         records.keys.push_back(std::move(key));
       }
     }

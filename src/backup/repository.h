@@ -27,7 +27,15 @@ struct BackupId {
   friend auto operator<=>(const BackupId&, const BackupId&) = default;
 };
 
-enum class BackupRecordKind : std::uint8_t { kBegin, kManifest, kTombstone, kBridge, kPermit };
+enum class BackupRecordKind : std::uint8_t {
+  kBegin,
+  kManifest,
+  kTombstone,
+  kBridge,
+  kPermit,
+  kDamage,
+  kHold
+};
 
 /// The records of one backup that a listing has found.
 struct BackupRecords {
@@ -36,6 +44,7 @@ struct BackupRecords {
   bool has_permit = false;
   bool has_tombstone = false;
   bool has_bridge = false;
+  bool has_damage = false;
   /// Includes the remains of interrupted uploads.
   std::vector<std::string> keys;
 
@@ -48,6 +57,8 @@ using BackupListing = std::map<BackupId, BackupRecords>;
 struct StoredBackup {
   BackupId id;
   proto::BackupManifest manifest;
+  /// Only visit_backups and assess_backups set it.
+  bool is_damaged = false;
 };
 
 // The keys of docs/reference/backup-format.md.
@@ -55,6 +66,8 @@ std::string get_record_key(BackupId id, BackupRecordKind kind);
 std::string get_pack_prefix(std::uint64_t family);
 std::string get_pack_key(const proto::FrameLocation& frame);
 std::string get_pin_prefix(BackupId template_id);
+/// Follows the key of a pack in which a read has found a damaged frame.
+inline constexpr const char* kSuspectSuffix = ".suspect";
 
 /// A backup target with its key. Every method blocks and is thread-safe.
 class Repository {
@@ -75,6 +88,9 @@ class Repository {
   }
   [[nodiscard]] std::uint64_t derive_family(std::uint64_t cluster_id,
                                             std::uint64_t volume_id) const;
+
+  /// Fails unless open_target would still accept the target.
+  [[nodiscard]] Result<void> check_descriptor() const;
 
   /// Without `family`, it lists the whole target.
   [[nodiscard]] Result<BackupListing> list_records(std::optional<std::uint64_t> family) const;
@@ -101,14 +117,35 @@ class Repository {
   [[nodiscard]] Result<std::vector<Buffer>> read_frames(
       std::span<const proto::FrameLocation> frames) const;
 
+  /// `frames` are in one pack.
+  template <typename Node>
+  [[nodiscard]] Result<std::vector<Node>> read_nodes(
+      std::span<const proto::FrameLocation> frames) const {
+    const Result<std::vector<Buffer>> plaintexts = read_frames(frames);
+    Result<std::vector<Node>> nodes =
+        plaintexts.map([](const auto&) { return std::vector<Node>(); });
+    const std::string key = get_pack_key(frames.front());
+    for (std::size_t index = 0; nodes && index < frames.size(); ++index) {
+      Result<Node> node = parse_message<Node>((*plaintexts)[index], key);
+      if (!node) {
+        return forward_error(node);
+      }
+      nodes->push_back(std::move(*node));
+    }
+    return nodes;
+  }
+
   template <typename Node>
   [[nodiscard]] Result<Node> read_node(const proto::FrameLocation& frame) const {
-    return read_frames({&frame, 1}).and_then([&](const std::vector<Buffer>& plaintexts) {
-      return parse_message<Node>(plaintexts.front(), get_pack_key(frame));
+    return read_nodes<Node>({&frame, 1}).map([](std::vector<Node> nodes) {
+      return std::move(nodes.front());
     });
   }
 
  private:
+  /// Reads one manifest of each of the first families.
+  [[nodiscard]] Result<bool> can_decode_manifest() const;
+
   template <typename Message>
   static Result<Message> parse_message(const Buffer& bytes, const std::string& object_key) {
     Message message;
@@ -120,6 +157,7 @@ class Repository {
 
   std::shared_ptr<ObjectStore> store_;
   Secret key_;
+  std::string descriptor_;
 };
 
 }  // namespace kobalt

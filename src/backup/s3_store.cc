@@ -5,6 +5,7 @@
 #include <openssl/sha.h>
 
 #include <array>
+#include <atomic>
 #include <boost/property_tree/ini_parser.hpp>
 #include <boost/property_tree/xml_parser.hpp>
 #include <mutex>
@@ -23,6 +24,10 @@ using CurlHandle = OpenSslPointer<CURL, curl_easy_cleanup>;
 
 constexpr int kMaxAttemptCount = 7;
 constexpr std::chrono::milliseconds kFirstRetryDelay{100};
+constexpr std::chrono::milliseconds kMaxRetryDelay{3200};
+/// A failed request aborts the backup, so it is repeated for longer once data would be discarded.
+constexpr std::chrono::seconds kUploadRetryTimeout{60};
+constexpr std::size_t kMinDiscardedBytes = 1 << 20;
 constexpr long kConnectTimeoutSeconds = 10;
 constexpr long kStallTimeoutSeconds = 30;
 constexpr long kTransferBufferBytes = 512 << 10;
@@ -40,6 +45,7 @@ struct S3Request {
   std::string resource;
   ByteSpan body;
   std::optional<ByteRange> range;
+  bool keeps_existing = false;
 };
 
 struct S3Response {
@@ -50,8 +56,9 @@ struct S3Response {
 Result<S3Credentials> read_credentials(const std::string& path) {
   return read_secret_file(path).and_then([&](const std::string& text) -> Result<S3Credentials> {
     try {
-      std::istringstream stream(text);
-      // As in the AWS tools, the case of the keys is ignored.
+      // As in the AWS tools, a colon is a delimiter too, and the case of the keys is ignored.
+      static const std::regex kColonPattern(R"((^|\n)([\w \t]+):)");
+      std::istringstream stream(std::regex_replace(text, kColonPattern, "$1$2="));
       boost::property_tree::iptree profiles;
       boost::property_tree::read_ini(stream, profiles);
       const auto& profile =
@@ -59,6 +66,9 @@ Result<S3Credentials> read_credentials(const std::string& path) {
       return S3Credentials{profile.get<std::string>("aws_access_key_id"),
                            profile.get<std::string>("aws_secret_access_key"),
                            profile.get("aws_session_token", "")};
+    } catch (const boost::property_tree::ini_parser_error& error) {
+      return make_error(ErrorCode::kInvalidArgument, "{}, line {}: {}", path, error.line(),
+                        error.message());
     } catch (const boost::property_tree::ptree_error&) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{} needs a [default] section with aws_access_key_id and "
@@ -111,8 +121,15 @@ ErrorCode classify_failure(long status, const std::string& code) {
   if (status == 507 || code.find("Quota") != std::string::npos) {
     return ErrorCode::kNoSpace;
   }
-  if (status >= 500 || status == 408 || status == 429 || code == "RequestTimeout" ||
-      code == "XAmzContentSHA256Mismatch") {
+  if (status == 412) {
+    return ErrorCode::kAlreadyExists;
+  }
+  if (status == 501) {
+    return ErrorCode::kUnsupported;
+  }
+  // After ExpiredToken, the job's next attempt reads the credentials file again.
+  if (status >= 500 || status == 307 || status == 408 || status == 409 || status == 429 ||
+      code == "RequestTimeout" || code == "ExpiredToken" || code == "XAmzContentSHA256Mismatch") {
     return ErrorCode::kUnavailable;
   }
   return status == 401 || status == 403 ? ErrorCode::kPermissionDenied
@@ -134,6 +151,16 @@ class S3Store final : public ObjectStore {
     return send_with_retries({"PUT", "/" + key_prefix_ + key, data}).map([](const auto&) {});
   }
 
+  Result<void> create_object(const std::string& key, ByteSpan data) override {
+    const Result<std::string> result =
+        send_with_retries({"PUT", "/" + key_prefix_ + key, data, {}, /*keeps_existing=*/true});
+    if (result || result.error().code == ErrorCode::kAlreadyExists) {
+      return {};
+    }
+    return result.error().code == ErrorCode::kUnsupported ? put_object(key, data)
+                                                          : forward_error(result);
+  }
+
   Result<std::string> get_object(const std::string& key, std::optional<ByteRange> range) override {
     return send_with_retries({"GET", "/" + key_prefix_ + key, {}, range});
   }
@@ -146,22 +173,22 @@ class S3Store final : public ObjectStore {
 
   Result<std::vector<std::string>> list_keys(const std::string& prefix,
                                              std::size_t max_count) override {
-    const auto encode_key = [&](const std::string& key) {
-      const OpenSslPointer<char, curl_free> encoded(
-          curl_easy_escape(nullptr, (key_prefix_ + key).c_str(), 0));
+    const auto encode_text = [](const std::string& text) {
+      const OpenSslPointer<char, curl_free> encoded(curl_easy_escape(nullptr, text.c_str(), 0));
       return std::string(encoded.get());
     };
     std::vector<std::string> keys;
+    std::string token;
     for (bool is_truncated = true; is_truncated && keys.size() < max_count;) {
       const Result<std::string> page = send_with_retries(
-          {"GET", fmt::format("?list-type=2&max-keys={}&prefix={}{}",
-                              std::min(max_count, kMaxPageKeyCount), encode_key(prefix),
-                              keys.empty() ? "" : "&start-after=" + encode_key(keys.back()))});
+          {"GET",
+           fmt::format("?{}list-type=2&max-keys={}&prefix={}",
+                       token.empty() ? "" : "continuation-token=" + encode_text(token) + "&",
+                       std::min(max_count, kMaxPageKeyCount), encode_text(key_prefix_ + prefix))});
       if (!page) {
         return forward_error(page);
       }
       const PropertyTree result = parse_xml(*page).get_child("ListBucketResult", PropertyTree());
-      const std::size_t previous_count = keys.size();
       for (const auto& [tag, element] : result) {
         if (const std::string key = element.get("Key", "");
             tag == "Contents" && key.starts_with(key_prefix_)) {
@@ -169,7 +196,9 @@ class S3Store final : public ObjectStore {
         }
       }
       is_truncated = result.get("IsTruncated", true);
-      if (is_truncated && keys.size() == previous_count) {
+      const std::string previous_token =
+          std::exchange(token, result.get("NextContinuationToken", ""));
+      if (is_truncated && (token.empty() || token == previous_token)) {
         return make_error(ErrorCode::kUnavailable, "{} has sent an incomplete listing of {}",
                           bucket_url_, prefix);
       }
@@ -180,15 +209,23 @@ class S3Store final : public ObjectStore {
  private:
   Result<std::string> send_with_retries(const S3Request& request) {
     const std::string body_hash = compute_sha256_hex(request.body);
+    const auto deadline = std::chrono::steady_clock::now() + kUploadRetryTimeout;
+    std::chrono::milliseconds delay = kFirstRetryDelay;
     for (int attempt = 1;; ++attempt) {
       Result<std::string> result =
           options_.check_cancellation()
               .and_then([&] { return send_request(request, body_hash); })
               .and_then([&](S3Response response) { return extract_body(request, response); });
-      if (get_error_code(result) != ErrorCode::kUnavailable || attempt == kMaxAttemptCount) {
+      if (get_error_code(result) != ErrorCode::kUnavailable) {
+        uploaded_bytes_ += result ? request.body.size() : 0;
         return result;
       }
-      std::this_thread::sleep_for(kFirstRetryDelay * (1 << (attempt - 1)));
+      if (attempt >= kMaxAttemptCount &&
+          (uploaded_bytes_ < kMinDiscardedBytes || std::chrono::steady_clock::now() >= deadline)) {
+        uploaded_bytes_ = 0;
+        return result;
+      }
+      std::this_thread::sleep_for(std::exchange(delay, std::min(2 * delay, kMaxRetryDelay)));
     }
   }
 
@@ -220,6 +257,9 @@ class S3Store final : public ObjectStore {
     add_header("x-amz-content-sha256: " + body_hash);
     if (!credentials_.session_token.empty()) {
       add_header("x-amz-security-token: " + credentials_.session_token);
+    }
+    if (request.keeps_existing) {
+      add_header("If-None-Match: *");
     }
     S3Response response;
     ByteSpan remaining = request.body;
@@ -284,6 +324,8 @@ class S3Store final : public ObjectStore {
   /// Empty, or ends with a slash.
   std::string key_prefix_;
   std::string signature_scope_;
+  /// Since the last request that was given up.
+  std::atomic<std::size_t> uploaded_bytes_ = 0;
   std::mutex mutex_;
   std::vector<CurlHandle> idle_handles_;
 };

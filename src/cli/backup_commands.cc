@@ -77,20 +77,28 @@ Result<void> run_cancel(Session& session, const GlobalOptions& global, const std
 }
 
 Result<void> run_list(Session& session, const GlobalOptions& global, const ListOptions& options) {
-  return list_backups(session, options.target_name, options.volume_name)
-      .map([&](const std::vector<StoredBackup>& backups) {
+  // A program must not take a partial list for a complete one.
+  std::optional<Error> read_error;
+  return list_backups(session, options.target_name, options.volume_name,
+                      global.is_json ? nullptr : &read_error)
+      .and_then([&](const std::vector<StoredBackup>& backups) -> Result<void> {
         if (global.is_json) {
           print_json(convert_to_json_array(backups));
-          return;
+          return {};
         }
         std::vector<TableRow> rows{{"ID", "VOLUME", "TIME", "SIZE", "UPLOADED", "POLICY"}};
-        for (const auto& [id, manifest] : backups) {
+        for (const auto& [id, manifest, is_damaged] : backups) {
           rows.push_back({id.format_text(), manifest.volume_name(),
                           format_unix_time(manifest.unix_seconds() * 1000),
                           format_size(manifest.size_bytes()),
                           format_size(manifest.uploaded_bytes()), manifest.policy_name()});
         }
         print_table(rows);
+        if (read_error) {
+          return make_error(read_error->code, "the list may be incomplete: {}",
+                            read_error->message);
+        }
+        return {};
       });
 }
 

@@ -70,9 +70,7 @@ Result<void> run_policy_list(Session& session, const GlobalOptions& global) {
 
 Result<void> run_policy_delete(Session& session, const GlobalOptions& global,
                                const std::string& name) {
-  proto::BackupCommand command;
-  command.set_delete_policy(name);
-  return send_backup_command(session, command).map([&](const proto::BackupReply& /*reply*/) {
+  return remove_backup_policy(session, name).map([&] {
     print_outcome(global.is_json, {{"name", name}},
                   fmt::format("Deleted policy {}. Its backups remain.", name));
   });

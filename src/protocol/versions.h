@@ -50,6 +50,7 @@ enum class Feature : std::uint8_t {
   kSites,
   kResumption,
   kDiskEncryption,
+  kBackupIncarnations,
   kDeletionLogs,
   kResolvedOriginNames,
 };
@@ -72,6 +73,7 @@ constexpr ClusterVersion get_required_version(Feature feature) {
     case Feature::kResumption:
     case Feature::kDiskEncryption:
       return ClusterVersion::kVersion3;
+    case Feature::kBackupIncarnations:
     case Feature::kDeletionLogs:
     case Feature::kResolvedOriginNames:
       return ClusterVersion::kVersion4;

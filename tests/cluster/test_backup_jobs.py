@@ -13,6 +13,7 @@ from backup_support import (
     BackupTarget,
     block_reads,
     get_json_error,
+    list_finding_kinds,
     list_open_jobs,
 )
 from dev_cluster import MIB, TIMEOUT_SECONDS, wait_until
@@ -27,10 +28,6 @@ def target(start_cluster, tmp_path):
 def create_backup_of(target, contents):
     import_contents(target.cluster, "vm", contents)
     return target.create_backup("vm")["id"]
-
-
-def list_finding_kinds(cluster):
-    return {finding["kind"] for finding in cluster.get_status().get("findings", [])}
 
 
 def test_queued_job_outlasts_a_restart_of_the_cluster(target):

@@ -4,12 +4,14 @@
 #include <numeric>
 #include <ranges>
 
+#include "admin/backup/backup_expiry.h"
 #include "admin/backup/snapshot_uploader.h"
 #include "admin/snapshot_groups.h"
 #include "admin/snapshots.h"
 #include "backup/backup_bridge.h"
 #include "backup/backup_lifecycle.h"
 #include "backup/task_pipeline.h"
+#include "base/utf8.h"
 #include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
@@ -83,37 +85,6 @@ Result<void> take_snapshots(BackupAttempt& attempt) {
   });
 }
 
-/// Unlinks the backups of the job's policy beyond its limit, and frees the space of these and of
-/// any that another job could not free.
-Result<void> apply_retention(const Repository& repository, const proto::BackupJob& job,
-                             BackupId created_id) {
-  const std::uint64_t family = created_id.family;
-  const Result<BackupListing> listing = repository.list_records(family);
-  if (!listing) {
-    return forward_error(listing);
-  }
-  std::vector<BackupId> policy_ids;
-  Result<void> result;
-  if (!job.policy_name().empty() && listing->size() > job.keep_count()) {
-    result = visit_backups(repository, *listing, [&](const Result<StoredBackup>& backup) {
-      if (backup && backup->manifest.policy_name() == job.policy_name()) {
-        policy_ids.push_back(backup->id);
-      }
-    });
-  }
-  policy_ids.resize(policy_ids.size() - std::min<std::size_t>(policy_ids.size(), job.keep_count()));
-  // Without a base, it sorts before the backups of a worker whose clock is ahead.
-  std::erase(policy_ids, created_id);
-  for (const BackupId id : policy_ids) {
-    result = result.and_then([&] { return unlink_backup(repository, id); });
-  }
-  if (policy_ids.empty() &&
-      std::ranges::all_of(*listing, [](const auto& entry) { return entry.second.has_begin; })) {
-    return result;
-  }
-  return result.and_then([&] { return collect_garbage(repository, family).map(kIgnoreReply); });
-}
-
 Result<void> back_up_volume(BackupAttempt& attempt, VolumeAccess& access,
                             const Repository& repository, const proto::BackupJobVolume& member,
                             proto::BackupJobOutcome& outcome) {
@@ -121,8 +92,26 @@ Result<void> back_up_volume(BackupAttempt& attempt, VolumeAccess& access,
   const std::string snapshot_name =
       takes_snapshots(job) ? get_own_snapshot_name(job) : member.snapshot_name();
   SnapshotUploader uploader(attempt, access, repository);
-  const Result<StoredBackup> backup =
-      uploader.store_backup(get_reference(member), snapshot_name, member.snapshot_id());
+  Result<void> retained;
+  const auto store_and_retain = [&] {
+    return uploader.store_backup(get_reference(member), snapshot_name, member.snapshot_id())
+        .and_then([&](const StoredBackup& stored) -> Result<StoredBackup> {
+          retained = job.attempt() > 1 || uploader.has_repeated()
+                         ? unlink_duplicates(attempt, repository, stored)
+                         : Result<void>();
+          retained =
+              retained.and_then([&] { return apply_retention(attempt, repository, stored); });
+          if (get_error_code(retained) == ErrorCode::kCorrupted) {
+            return forward_error(retained);
+          }
+          return stored;
+        });
+  };
+  Result<StoredBackup> backup = store_and_retain();
+  // The retention has read data of the new backup, and found it damaged.
+  if (get_error_code(retained) == ErrorCode::kCorrupted) {
+    backup = store_and_retain();
+  }
   if (!backup) {
     return forward_error(backup);
   }
@@ -138,8 +127,10 @@ Result<void> back_up_volume(BackupAttempt& attempt, VolumeAccess& access,
           ? delete_backup_snapshots(session, get_reference(member),
                                     get_backup_snapshot_prefix(job.target_name()), snapshot_name)
           : Result<void>();
-  const Result<void> retained =
-      attempt.run_blocking([&] { return apply_retention(repository, job, backup->id); });
+  if (!retained && !job.policy_name().empty()) {
+    created.set_retention_error(
+        replace_invalid_utf8("cannot delete the expired backups: " + retained.error().message));
+  }
   return session.warn_after_commit("Backup " + created.backup_id(), replaced ? retained : replaced);
 }
 

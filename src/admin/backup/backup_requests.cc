@@ -13,6 +13,12 @@
 namespace kobalt {
 namespace {
 
+/// Exceeds kBackupLeaseTimeout, after which another worker takes the job of a dead one.
+constexpr Duration kExpiryTimeout = std::chrono::seconds(15);
+/// More failures mean an outage, during which each read takes seconds.
+constexpr int kMaxUnreadableManifestCount = 16;
+constexpr Duration kExpiryPollInterval = std::chrono::milliseconds(100);
+
 Result<void> check_encodings(const std::vector<std::string>& texts) {
   Result<void> result;
   for (const std::string& text : texts) {
@@ -127,6 +133,27 @@ Result<void> remove_backup_target(Session& session, const std::string& name) {
   return session.warn_after_commit("The removal", result);
 }
 
+Result<void> remove_backup_policy(Session& session, const std::string& name) {
+  proto::BackupCommand command;
+  command.set_delete_policy(name);
+  const TimePoint deadline = session.get_loop().get_time() + kExpiryTimeout;
+  Result<proto::BackupReply> settings =
+      send_backup_command(session, command).and_then([&](const proto::BackupReply& /*reply*/) {
+        return fetch_backup_settings(session);
+      });
+  while (settings && std::ranges::count(settings->expiring_policy_names(), name) > 0) {
+    if (session.get_loop().get_time() >= deadline) {
+      return make_error(ErrorCode::kTimeout,
+                        "policy '{}' was deleted, but a job is still deleting backups that had "
+                        "expired before; see `kobalt backup status`",
+                        name);
+    }
+    session.run_loop_for(kExpiryPollInterval);
+    settings = fetch_backup_settings(session);
+  }
+  return settings.map(kIgnoreReply);
+}
+
 std::string get_backup_snapshot_prefix(const std::string& target_name) {
   return fmt::format("{}{:08x}-", kBackupSnapshotPrefix, compute_crc32c(to_byte_span(target_name)));
 }
@@ -153,7 +180,8 @@ Result<void> delete_backup_snapshots(Session& session, const VolumeReference& vo
 }
 
 Result<std::vector<StoredBackup>> list_backups(Session& session, const std::string& target_name,
-                                               const std::string& volume_name) {
+                                               const std::string& volume_name,
+                                               std::optional<Error>* read_error) {
   const Result<Repository> repository =
       fetch_backup_settings(session)
           .and_then([&](const auto& settings) { return find_backup_target(settings, target_name); })
@@ -162,17 +190,26 @@ Result<std::vector<StoredBackup>> list_backups(Session& session, const std::stri
           });
   std::vector<StoredBackup> backups;
   const auto add_backup = [&](Result<StoredBackup> backup) {
-    if (!backup) {
+    if (!backup && backup.error().code != ErrorCode::kCorrupted) {
+      *read_error = backup.error();
+    } else if (!backup) {
       session.get_front_end().show_warning(backup.error().message);
-    } else if (!backup->manifest.is_template() &&
-               (volume_name.empty() || backup->manifest.volume_name() == volume_name)) {
+    } else if (backup->manifest.is_template() ||
+               (!volume_name.empty() && backup->manifest.volume_name() != volume_name)) {
+      return;
+    } else if (backup->is_damaged) {
+      session.get_front_end().show_warning(
+          fmt::format("backup {} of {} is damaged; `kobalt backup verify` names the objects",
+                      backup->id.format_text(), backup->manifest.volume_name()));
+    } else {
       backup->manifest.clear_root();
       backups.push_back(std::move(*backup));
     }
   };
   return repository.and_then([](const Repository& opened) { return opened.list_records({}); })
       .and_then([&](const BackupListing& listing) {
-        return visit_backups(*repository, listing, add_backup);
+        return visit_backups(*repository, listing, add_backup,
+                             read_error == nullptr ? 0 : kMaxUnreadableManifestCount);
       })
       .map([&] {
         std::ranges::sort(backups, {}, [](const StoredBackup& backup) {

@@ -68,6 +68,14 @@ class BackupAttempt {
     return future;
   }
 
+  template <typename Request, typename Reply>
+  Result<Reply> call_monitor(Method<Request, Reply> method, const Request& request) {
+    return start_on_loop<Reply>([&](Callback<Reply> callback) {
+             monitors_.call_method(method, request, kBackupLeaseTimeout, std::move(callback));
+           })
+        .get();
+  }
+
   [[nodiscard]] Result<void> check_cancellation() const;
   void add_progress(std::uint64_t size_bytes) { data_bytes_ += size_bytes; }
   [[nodiscard]] std::uint64_t get_data_bytes() const { return data_bytes_; }

@@ -6,8 +6,10 @@
 #include "admin/backup/backup_creation.h"
 #include "admin/backup/snapshot_uploader.h"
 #include "admin/backup/volume_streams.h"
+#include "backup/backup_assessment.h"
 #include "backup/backup_bridge.h"
 #include "backup/backup_lifecycle.h"
+#include "backup/backup_retention.h"
 #include "base/utf8.h"
 
 namespace kobalt {
@@ -34,6 +36,42 @@ Result<StoredBackup> read_listed_backup(const Repository& repository, const std:
       });
 }
 
+bool is_retryable(const Error& error) {
+  return is_transient_error(error) || error.code == ErrorCode::kConflict ||
+         error.code == ErrorCode::kFenced;
+}
+
+/// Returns `damage`, and ends the listing of the family's damaged backups. A concurrent deletion is
+/// no damage, and fails with kNotFound instead.
+Result<void> report_damage(const Repository& repository, const std::string& id,
+                           const Error& damage) {
+  return read_listed_backup(repository, id)
+      .and_then([&](const StoredBackup& backup) -> Result<void> {
+        std::ignore = assess_backups(repository, backup.id.family);
+        return tl::unexpected(damage);
+      });
+}
+
+/// The leader protects the backup from this cluster's policies, and a hold from those of others.
+Result<void> download_held_backup(BackupAttempt& attempt, const Repository& repository,
+                                  const StoredBackup& backup, const RestoreSink& sink) {
+  const proto::BackupJob& job = attempt.get_job();
+  const std::string hold_key = get_hold_key(backup.id, job.job_id(), job.submit_time());
+  Result<void> result = attempt.run_blocking([&] {
+    // The credentials may be read-only, or the target full.
+    std::ignore = repository.get_store().put_object(hold_key, {});
+    const Result<void> downloaded = download_content(repository, backup, sink);
+    return get_error_code(downloaded) == ErrorCode::kCorrupted
+               ? report_damage(repository, job.backup_id(), downloaded.error())
+               : downloaded;
+  });
+  if (result || (!is_retryable(result.error()) && attempt.begin_cleanup())) {
+    std::ignore =
+        attempt.run_blocking([&] { return repository.get_store().delete_object(hold_key); });
+  }
+  return result;
+}
+
 Result<void> fill_volume(BackupAttempt& attempt, VolumeAccess& access,
                          const VolumeReference& reference, Volume& volume) {
   const Result<Repository> repository = attempt.open_repository();
@@ -46,8 +84,7 @@ Result<void> fill_volume(BackupAttempt& attempt, VolumeAccess& access,
   }
   warn_if_altered(attempt.get_session(), *backup);
   return access.grow_volume(reference, volume, backup->manifest.size_bytes()).and_then([&] {
-    return attempt.run_blocking(
-        [&] { return download_content(*repository, *backup, make_volume_sink(attempt, volume)); });
+    return download_held_backup(attempt, *repository, *backup, make_volume_sink(attempt, volume));
   });
 }
 
@@ -84,18 +121,23 @@ Result<void> verify_backup(BackupAttempt& attempt, const Repository& repository)
               return records.map([&] { return found; });
             });
       });
-  if (!problems || problems->empty()) {
-    return problems.map(kIgnoreReply);
+  if (!problems) {
+    return forward_error(problems);
+  }
+  if (problems->empty()) {
+    // Its objects may have been put back since it was found damaged.
+    const BackupId parsed = BackupId::parse_text(id).value();
+    if (repository.has_record(parsed, BackupRecordKind::kDamage).value_or(false)) {
+      std::ignore = assess_backups(repository, parsed.family);
+    }
+    return {};
   }
   const std::size_t problem_count = problems->size();
   problems->resize(std::min(problem_count, kMaxShownProblemCount));
-  // A concurrent deletion is no damage.
-  return read_listed_backup(repository, id).and_then([&](const auto& /*backup*/) -> Result<void> {
-    return make_error(ErrorCode::kCorrupted,
-                      "backup {} has {} problem(s): {}. Later backups may share these objects; "
-                      "`kobalt backup create --full` does not",
-                      id, problem_count, fmt::join(*problems, "; "));
-  });
+  return report_damage(
+      repository, id,
+      {ErrorCode::kCorrupted, fmt::format("backup {} has {} problem(s): {}", id, problem_count,
+                                          fmt::join(*problems, "; "))});
 }
 
 Result<void> unlink_listed_backup(const Repository& repository, const proto::BackupJob& job,
@@ -105,12 +147,12 @@ Result<void> unlink_listed_backup(const Repository& repository, const proto::Bac
     // Without it, the next backup is merely larger.
     std::ignore = write_bridge(repository, *backup);
   }
-  if (backup || backup.error().code == ErrorCode::kCorrupted) {
+  // Its manifest may be damaged or unreadable.
+  if (get_error_code(backup) != ErrorCode::kNotFound) {
     return unlink_backup(repository, id);
   }
   // An earlier attempt may have unlinked it.
-  return backup.error().code == ErrorCode::kNotFound && job.attempt() > 1 ? Result<void>()
-                                                                          : forward_error(backup);
+  return job.attempt() > 1 ? Result<void>() : forward_error(backup);
 }
 
 Result<void> free_space(const Repository& repository, std::uint64_t family) {
@@ -156,11 +198,6 @@ Result<void> run_attempt(BackupAttempt& attempt, proto::BackupJobOutcome& outcom
                  : attempt.run_blocking([&] { return verify_backup(attempt, repository); });
     });
   });
-}
-
-bool is_retryable(const Error& error) {
-  return is_transient_error(error) || error.code == ErrorCode::kConflict ||
-         error.code == ErrorCode::kFenced;
 }
 
 Result<proto::BackupJob> advance_job(Session& session, std::uint64_t job_id) {

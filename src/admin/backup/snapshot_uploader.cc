@@ -4,9 +4,12 @@
 
 #include "admin/backup/volume_streams.h"
 #include "admin/snapshots.h"
+#include "backup/backup_assessment.h"
 #include "backup/backup_bridge.h"
+#include "backup/backup_damage.h"
 #include "backup/backup_lifecycle.h"
 #include "protocol/messages/layer_codec.h"
+#include "protocol/messages/monitor_methods.h"
 
 namespace kobalt {
 namespace {
@@ -41,7 +44,8 @@ void warn_if_altered(Session& session, const StoredBackup& backup) {
 Result<StoredBackup> SnapshotUploader::store_backup(const VolumeReference& volume,
                                                     const std::string& snapshot_name,
                                                     std::uint32_t snapshot_id) {
-  return retry_on_conflict([&] {
+  const auto store_once = [&] {
+    ++plan_count_;
     return plan_upload(volume, snapshot_name)
         .and_then([&](UploadPlan plan) -> Result<StoredBackup> {
           if (snapshot_id != 0 && plan.snapshot.snapshot_id() != snapshot_id) {
@@ -51,7 +55,19 @@ Result<StoredBackup> SnapshotUploader::store_backup(const VolumeReference& volum
           }
           return execute_plan(std::move(plan));
         });
-  });
+  };
+  Result<StoredBackup> backup = retry_on_conflict(store_once);
+  if (get_error_code(backup) != ErrorCode::kCorrupted) {
+    return backup;
+  }
+  Session& session = attempt_.get_session();
+  session.get_front_end().show_warning(
+      fmt::format("the backup of {} starts again: {}", volume.name, backup.error().message));
+  has_found_damage_ = true;
+  const std::uint64_t family =
+      repository_.derive_family(session.get_config().cluster_id, volume.volume_id);
+  std::ignore = attempt_.run_blocking([&] { return assess_backups(repository_, family); });
+  return retry_on_conflict(store_once);
 }
 
 Result<SnapshotUploader::UploadPlan> SnapshotUploader::plan_upload(
@@ -82,6 +98,10 @@ Result<void> SnapshotUploader::select_base(UploadPlan& plan,
     return forward_error(listing);
   }
   plan.listing = *listing;
+  // It needs no manifest, so an unreadable one does not stop it.
+  if (attempt_.get_job().is_full() && attempt_.get_job().attempt() == 1 && !has_repeated()) {
+    return {};
+  }
   for (auto entry = listing->rbegin(); entry != listing->rend() && !plan.result; ++entry) {
     if (!entry->second.is_complete() || (plan.base && !plan.is_template)) {
       continue;
@@ -104,8 +124,19 @@ Result<void> SnapshotUploader::consider_base(UploadPlan& plan, const proto::Snap
   const proto::BackupManifest& manifest = backup->manifest;
   const proto::BackupJob& job = attempt_.get_job();
   const bool is_same = manifest.snapshot_fingerprint() == get_fingerprint(plan.snapshot);
-  if (is_same && records.has_permit && manifest.is_template() == plan.is_template &&
-      (plan.is_template || manifest.job_id() == job.job_id())) {
+  const bool may_be_result = is_same && records.has_permit &&
+                             manifest.is_template() == plan.is_template &&
+                             (plan.is_template || manifest.job_id() == job.job_id());
+  // It is set once the backup was checked. A template's clone checks it in any case.
+  std::optional<Result<std::vector<ByteRange>>> lost_ranges;
+  const bool is_suspect = has_found_damage_ || records.has_damage;
+  if (may_be_result && (is_suspect || !plan.is_template)) {
+    lost_ranges = find_lost_ranges(*backup);
+    if (!*lost_ranges) {
+      return forward_error(*lost_ranges);
+    }
+  }
+  if (may_be_result && (!lost_ranges || (*lost_ranges)->empty())) {
     plan.result = *backup;
     return {};
   }
@@ -113,23 +144,43 @@ Result<void> SnapshotUploader::consider_base(UploadPlan& plan, const proto::Snap
       (plan.base && !is_same)) {
     return {};
   }
-  const auto try_snapshot = [&](const std::string& fingerprint, proto::BackupBridge bridge) {
+  const auto find_base_snapshot = [&](const std::string& fingerprint) {
     const auto snapshot = std::ranges::find(snapshots.snapshots(), fingerprint, get_fingerprint);
     // A further loss would not change its fingerprint.
-    if (snapshot == snapshots.snapshots().end() || snapshot->is_altered()) {
-      return false;
-    }
+    return snapshot == snapshots.snapshots().end() || snapshot->is_altered() ? nullptr : &*snapshot;
+  };
+  const proto::SnapshotInfo* snapshot = find_base_snapshot(manifest.snapshot_fingerprint());
+  Result<proto::BackupBridge> bridge;
+  if (snapshot == nullptr && records.has_bridge) {
+    bridge = read_bridge(repository_, id);
+    snapshot = bridge ? find_base_snapshot(bridge->snapshot_fingerprint()) : nullptr;
+  }
+  if (snapshot == nullptr) {
+    return bridge.map(kIgnoreReply);
+  }
+  if (!lost_ranges) {
+    lost_ranges = is_suspect ? find_lost_ranges(*backup) : std::vector<ByteRange>();
+  }
+  return lost_ranges->map([&](const std::vector<ByteRange>& ranges) {
+    add_bridge_ranges(ranges, *bridge);
     plan.base = *backup;
     plan.base_snapshot = *snapshot;
-    plan.bridge = std::move(bridge);
-    return true;
-  };
-  if (try_snapshot(manifest.snapshot_fingerprint(), {}) || !records.has_bridge) {
-    return {};
-  }
-  return read_bridge(repository_, id).map([&](const proto::BackupBridge& bridge) {
-    try_snapshot(bridge.snapshot_fingerprint(), bridge);
+    plan.bridge = std::move(*bridge);
   });
+}
+
+Result<std::vector<ByteRange>> SnapshotUploader::find_lost_ranges(
+    const StoredBackup& backup) const {
+  return DamageFinder(repository_)
+      .find_damage(backup)
+      .and_then([&](BackupDamage damage) -> Result<std::vector<ByteRange>> {
+        if (damage.has_lost_node) {
+          return make_error(ErrorCode::kCorrupted, "{}", damage.problem);
+        }
+        return verify_records(repository_, backup).map([&] {
+          return std::move(damage.lost_ranges);
+        });
+      });
 }
 
 Result<StoredBackup> SnapshotUploader::execute_plan(UploadPlan plan) {
@@ -150,28 +201,40 @@ Result<StoredBackup> SnapshotUploader::execute_plan(UploadPlan plan) {
         [&](Volume& content, const proto::VolumeInfo& info) {
           return upload_changes(plan, content, info);
         });
-    result = result.and_then([&] { return check_unaltered(plan); });
   }
   return result.map([&] { return std::move(plan.result).value(); });
 }
 
-Result<void> SnapshotUploader::check_unaltered(const UploadPlan& plan) {
-  const proto::SnapshotList list =
-      list_snapshots(attempt_.get_session(), plan.volume).value_or(proto::SnapshotList());
-  const proto::SnapshotInfo* snapshot = find_snapshot(list, plan.snapshot.name());
-  if (snapshot == nullptr || snapshot->is_altered() == plan.snapshot.is_altered()) {
-    return {};
+Result<void> SnapshotUploader::check_unaltered(const UploadPlan& plan,
+                                               const proto::GetVolumeRequest& request) const {
+  Result<proto::SnapshotList> list = attempt_.call_monitor(kListSnapshots, request);
+  if (get_error_code(list) == ErrorCode::kNotFound) {
+    list = proto::SnapshotList();
   }
-  const BackupId id = plan.result.value().id;
-  return attempt_
-      .run_blocking([&] {
-        return plan.is_template ? release_template(repository_, id)
-                                : unlink_backup(repository_, id);
-      })
-      .and_then([&]() -> Result<void> {
-        return make_error(ErrorCode::kConflict, "snapshot {}@{} was altered during its backup",
-                          plan.volume.name, plan.snapshot.name());
-      });
+  return list.and_then([&](const proto::SnapshotList& current) -> Result<void> {
+    for (const proto::SnapshotInfo& read :
+         {plan.snapshot, plan.base_snapshot.value_or(plan.snapshot)}) {
+      if (std::ranges::count(current.snapshots(), get_fingerprint(read), get_fingerprint) == 0) {
+        return make_error(ErrorCode::kConflict,
+                          "snapshot {}@{} was altered or deleted during the backup",
+                          plan.volume.name, read.name());
+      }
+    }
+    return {};
+  });
+}
+
+Result<std::uint64_t> SnapshotUploader::get_snapshot_unix_seconds(const UploadPlan& plan) const {
+  const proto::BackupJob& job = attempt_.get_job();
+  proto::BackupQuery query;
+  query.set_job_id(job.job_id());
+  return attempt_.get_session().call_monitor(kQueryBackups, query).map([&](const auto& reply) {
+    const std::uint64_t created = plan.snapshot.created_unix_seconds();
+    const std::uint64_t submitted = job.submit_time() / 1000;
+    const bool is_own = !plan.is_template && job.volumes(0).snapshot_name().empty();
+    return created > reply.current_time() / 1000 || (is_own && created < submitted) ? submitted
+                                                                                    : created;
+  });
 }
 
 Result<std::optional<StoredBackup>> SnapshotUploader::obtain_template(const proto::Origin& origin) {
@@ -233,10 +296,20 @@ Result<void> SnapshotUploader::upload_changes(UploadPlan& plan, Volume& content,
 }
 
 Result<void> SnapshotUploader::upload_source(UploadPlan& plan, BackupSource& source) {
+  const Result<std::uint64_t> unix_seconds = get_snapshot_unix_seconds(plan);
+  if (!unix_seconds) {
+    return forward_error(unix_seconds);
+  }
+  const auto request = attempt_.get_session().make_request<proto::GetVolumeRequest>(plan.volume);
+  const BackupWriteOptions options{plan.listing.empty() ? 0 : plan.listing.rbegin()->first.sequence,
+                                   [&] {
+                                     return repository_.check_descriptor().and_then(
+                                         [&] { return check_unaltered(plan, request); });
+                                   }};
   proto::BackupManifest manifest;
   manifest.set_volume_name(plan.volume.name);
   manifest.set_size_bytes(plan.snapshot.size_bytes());
-  manifest.set_unix_seconds(plan.snapshot.created_unix_seconds());
+  manifest.set_unix_seconds(*unix_seconds);
   manifest.set_snapshot_fingerprint(get_fingerprint(plan.snapshot));
   manifest.set_is_template(plan.is_template);
   manifest.set_job_id(attempt_.get_job().job_id());
@@ -244,7 +317,7 @@ Result<void> SnapshotUploader::upload_source(UploadPlan& plan, BackupSource& sou
   return attempt_
       .run_blocking([&] {
         return write_backup(repository_, plan.family, manifest, plan.base ? &*plan.base : nullptr,
-                            source);
+                            source, options);
       })
       .map([&](StoredBackup backup) { plan.result = std::move(backup); });
 }

@@ -23,6 +23,8 @@ class SnapshotUploader {
 
   /// The size of the templates that were stored so far.
   [[nodiscard]] std::uint64_t get_template_bytes() const { return template_bytes_; }
+  /// Whether an upload was begun more than once.
+  [[nodiscard]] bool has_repeated() const { return plan_count_ > 1; }
 
  private:
   struct UploadPlan {
@@ -35,7 +37,7 @@ class SnapshotUploader {
     std::optional<StoredBackup> base;
     /// Unset if the base is the origin's template.
     std::optional<proto::SnapshotInfo> base_snapshot;
-    /// Has ranges if `base_snapshot` is not the base's own.
+    /// Has ranges if `base_snapshot` is not the base's own, or if the base has lost data.
     proto::BackupBridge bridge;
     BackupListing listing;
   };
@@ -45,9 +47,15 @@ class SnapshotUploader {
   Result<void> select_base(UploadPlan& plan, const proto::SnapshotList& snapshots) const;
   Result<void> consider_base(UploadPlan& plan, const proto::SnapshotList& snapshots, BackupId id,
                              const BackupRecords& records) const;
+  /// Returns the blocks that `backup` has lost. Fails with kCorrupted if it cannot be a base.
+  Result<std::vector<ByteRange>> find_lost_ranges(const StoredBackup& backup) const;
   Result<StoredBackup> execute_plan(UploadPlan plan);
-  /// Unlinks the plan's result, and fails with kConflict, if its snapshot was altered meanwhile.
-  Result<void> check_unaltered(const UploadPlan& plan);
+  /// For the threads of run_blocking. Fails with kConflict if a snapshot of the plan was altered or
+  /// deleted meanwhile.
+  Result<void> check_unaltered(const UploadPlan& plan,
+                               const proto::GetVolumeRequest& request) const;
+  /// Returns the snapshot's time, or the job's if the leader's clock contradicts it.
+  Result<std::uint64_t> get_snapshot_unix_seconds(const UploadPlan& plan) const;
   /// Returns nothing if the origin's volume is in the trash, or if the origin is altered.
   Result<std::optional<StoredBackup>> obtain_template(const proto::Origin& origin);
   Result<void> upload_changes(UploadPlan& plan, Volume& content, const proto::VolumeInfo& info);
@@ -57,6 +65,9 @@ class SnapshotUploader {
   VolumeAccess& access_;
   const Repository& repository_;
   std::uint64_t template_bytes_ = 0;
+  int plan_count_ = 0;
+  /// Each backup is checked before its manifest, so a base is only checked once that has failed.
+  bool has_found_damage_ = false;
 };
 
 }  // namespace kobalt

@@ -173,6 +173,7 @@ proto::BackupJob finish_backup_job(ChangeDraft& draft, LeaseTable& volume_leases
   if (job.kind() == proto::BACKUP_JOB_CREATE) {
     record_backup_job(draft, job, now);
   }
+  record_lost_backup(draft, job, now);
   if (job.policy_name().empty()) {
     erase_oldest_finished_job(draft);
     put_backup_job(draft, job);

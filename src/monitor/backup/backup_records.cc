@@ -1,6 +1,9 @@
 #include "monitor/backup/backup_records.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
+#include <optional>
 
 #include "monitor/catalog/volume_record.h"
 
@@ -23,9 +26,38 @@ proto::BackupRecord make_record(std::string key) {
   return record;
 }
 
-proto::BackupRecord make_target_record(const proto::BackupTarget& target) {
+/// Returns that of the target or policy with `key`, or nothing if there is none.
+std::optional<std::uint64_t> find_incarnation(const ChangeDraft& draft, const std::string& key) {
+  const proto::BackupRecord* record = draft.find_backup_record(key);
+  if (record == nullptr) {
+    return std::nullopt;
+  }
+  return record->has_policy() ? record->policy().incarnation() : record->target().incarnation();
+}
+
+std::uint64_t select_incarnation(const ChangeDraft& draft, const std::string& key) {
+  return find_incarnation(draft, key)
+      .value_or(draft.is_enabled(Feature::kBackupIncarnations) ? draft.get_next_sequence() : 0);
+}
+
+/// Returns the incarnation of a valid VolumeBackupState, or nothing if none can be valid.
+std::optional<std::uint64_t> find_state_incarnation(const ChangeDraft& draft,
+                                                    const std::string& target_name,
+                                                    const std::string& policy_name) {
+  if (policy_name.empty()) {
+    return find_incarnation(draft, get_target_key(target_name));
+  }
+  const proto::BackupPolicy* policy = find_backup_policy(draft, policy_name);
+  return policy != nullptr && policy->target_name() == target_name
+             ? std::optional(policy->incarnation())
+             : std::nullopt;
+}
+
+proto::BackupRecord make_target_record(const ChangeDraft& draft,
+                                       const proto::BackupTarget& target) {
   proto::BackupRecord record = make_record(get_target_key(target.name()));
   *record.mutable_target() = target;
+  record.mutable_target()->set_incarnation(select_incarnation(draft, record.key()));
   return record;
 }
 
@@ -62,7 +94,8 @@ std::string truncate_text(const std::string& text, std::size_t max_bytes) {
 }
 
 proto::VolumeBackupState& edit_backup_state(proto::VolumeRecord& volume,
-                                            const proto::BackupJob& job) {
+                                            const proto::BackupJob& job,
+                                            std::uint64_t incarnation) {
   for (proto::VolumeBackupState& state : *volume.mutable_backups()) {
     if (state.target_name() == job.target_name() && state.policy_name() == job.policy_name()) {
       return state;
@@ -72,17 +105,59 @@ proto::VolumeBackupState& edit_backup_state(proto::VolumeRecord& volume,
   state.set_target_name(job.target_name());
   state.set_policy_name(job.policy_name());
   state.set_backup_time(job.submit_time());
+  state.set_incarnation(incarnation);
   return state;
 }
 
 void erase_obsolete_states(const ChangeDraft& draft, proto::VolumeRecord& volume) {
   const auto is_obsolete = [&](const proto::VolumeBackupState& state) {
-    return !check_target_exists(draft, state.target_name()) ||
-           (!state.policy_name().empty() &&
-            draft.find_backup_record(get_policy_key(state.policy_name())) == nullptr);
+    return find_state_incarnation(draft, state.target_name(), state.policy_name()) !=
+           state.incarnation();
   };
   auto& states = *volume.mutable_backups();
   states.erase(std::remove_if(states.begin(), states.end(), is_obsolete), states.end());
+}
+
+const proto::VolumeBackupState* find_state(const proto::VolumeRecord& volume,
+                                           const std::string& target_name,
+                                           const std::string& policy_name,
+                                           std::uint64_t incarnation) {
+  const auto found = std::ranges::find_if(volume.backups(), [&](const auto& state) {
+    return state.target_name() == target_name && state.policy_name() == policy_name &&
+           state.incarnation() == incarnation;
+  });
+  return found == volume.backups().end() ? nullptr : &*found;
+}
+
+void record_error(proto::VolumeBackupState& state, const proto::BackupJob& job, std::uint64_t now) {
+  state.set_error_message(truncate_text(job.outcome().error_message(), kMaxVolumeErrorBytes));
+  state.set_error_time(now);
+}
+
+/// `backup` has the time of a worker's clock, which counts only within the limits of the leader's.
+void record_success(proto::VolumeBackupState& state, const proto::BackupJob& job,
+                    const proto::CreatedBackup& backup, std::uint64_t now) {
+  const bool is_new_snapshot = job.volumes(0).snapshot_name().empty();
+  const std::uint64_t time =
+      std::min(now, std::max(backup.snapshot_time(), is_new_snapshot ? job.submit_time() : 0));
+  if (is_new_snapshot || state.backup_id().empty() || time / 1000 >= state.backup_time() / 1000) {
+    state.set_backup_id(backup.backup_id());
+    state.set_backup_time(time);
+  }
+  state.set_submit_time(job.submit_time());
+  state.set_error_message(truncate_text(backup.retention_error(), kMaxVolumeErrorBytes));
+  state.clear_error_time();
+}
+
+bool has_lost_backup(const proto::BackupJob& job) {
+  const auto code = static_cast<ErrorCode>(job.outcome().error_code());
+  if (job.kind() == proto::BACKUP_JOB_CREATE || !is_finished(job)) {
+    return false;
+  }
+  if (job.state() == proto::BACKUP_JOB_SUCCEEDED) {
+    return job.kind() == proto::BACKUP_JOB_DELETE;
+  }
+  return code == ErrorCode::kCorrupted;
 }
 
 }  // namespace
@@ -116,14 +191,15 @@ Result<void> check_backup_target(const ChangeDraft& draft, const proto::BackupTa
                       kMaxTargetBytes);
   }
   return validate_name(target.name()).and_then([&] {
-    return check_addition(draft, make_target_record(target),
+    return check_addition(draft, make_target_record(draft, target),
                           read_backup_catalog(draft).targets.size(), kMaxTargetCount);
   });
 }
 
 Result<void> add_backup_target(ChangeDraft& draft, const proto::BackupTarget& target) {
   return check_backup_target(draft, target).map([&] {
-    add_record(draft, make_target_record(target), "backup.target.add", quote_text(target.url()));
+    add_record(draft, make_target_record(draft, target), "backup.target.add",
+               quote_text(target.url()));
   });
 }
 
@@ -159,6 +235,7 @@ Result<void> create_backup_policy(ChangeDraft& draft, const proto::BackupPolicy&
   }
   proto::BackupRecord record = make_record(get_policy_key(policy.name()));
   *record.mutable_policy() = policy;
+  record.mutable_policy()->set_incarnation(select_incarnation(draft, record.key()));
   return validate_name(policy.name())
       .and_then([&] { return check_target_exists(draft, policy.target_name()); })
       .and_then([&] {
@@ -198,40 +275,87 @@ void erase_backup_job(ChangeDraft& draft, std::uint64_t job_id) {
   draft.put_backup_record(make_record(get_job_key(job_id)));
 }
 
-const proto::VolumeBackupState* find_backup_state(const proto::VolumeRecord& volume,
-                                                  const std::string& target_name,
-                                                  const std::string& policy_name) {
-  const auto found = std::ranges::find_if(volume.backups(), [&](const auto& state) {
-    return state.target_name() == target_name && state.policy_name() == policy_name;
+const proto::BackupPolicy* find_backup_policy(const ChangeDraft& draft, const std::string& name) {
+  const proto::BackupRecord* record = draft.find_backup_record(get_policy_key(name));
+  return record == nullptr ? nullptr : &record->policy();
+}
+
+const proto::BackupJob* find_open_restore(const ChangeDraft& draft, const std::string& backup_id) {
+  const BackupCatalog catalog = read_backup_catalog(draft);
+  const auto found = std::ranges::find_if(catalog.jobs, [&](const proto::BackupJob* job) {
+    return job->kind() == proto::BACKUP_JOB_RESTORE && !is_finished(*job) &&
+           absl::EqualsIgnoreCase(job->backup_id(), backup_id);
   });
-  return found == volume.backups().end() ? nullptr : &*found;
+  return found == catalog.jobs.end() ? nullptr : *found;
+}
+
+const proto::VolumeBackupState* find_backup_state(const proto::VolumeRecord& volume,
+                                                  const proto::BackupPolicy& policy) {
+  return find_state(volume, policy.target_name(), policy.name(), policy.incarnation());
+}
+
+const proto::VolumeBackupState* find_backup_state(const proto::VolumeRecord& volume,
+                                                  const proto::BackupTarget& target) {
+  return find_state(volume, target.name(), "", target.incarnation());
 }
 
 void record_backup_job(ChangeDraft& draft, const proto::BackupJob& job, std::uint64_t now) {
-  for (int index = 0; index < job.volumes_size(); ++index) {
+  const std::optional<std::uint64_t> incarnation =
+      find_state_incarnation(draft, job.target_name(), job.policy_name());
+  for (int index = 0; incarnation && index < job.volumes_size(); ++index) {
     const proto::VolumeRecord* found = draft.find_volume(job.volumes(index).volume_id());
     if (found == nullptr ||
         (!is_finished(job) &&
-         find_backup_state(*found, job.target_name(), job.policy_name()) != nullptr)) {
+         find_state(*found, job.target_name(), job.policy_name(), *incarnation) != nullptr)) {
       continue;
     }
     proto::VolumeRecord volume = *found;
-    proto::VolumeBackupState& state = edit_backup_state(volume, job);
-    if (job.state() == proto::BACKUP_JOB_FAILED) {
-      state.set_error_message(truncate_text(job.outcome().error_message(), kMaxVolumeErrorBytes));
-      state.set_error_time(now);
-    } else if (job.state() == proto::BACKUP_JOB_SUCCEEDED) {
-      const proto::CreatedBackup& backup = job.outcome().backups(index);
-      if (state.backup_id().empty() || backup.snapshot_time() >= state.backup_time()) {
-        state.set_backup_id(backup.backup_id());
-        state.set_backup_time(backup.snapshot_time());
-      }
-      state.set_submit_time(job.submit_time());
-      state.clear_error_message();
-      state.clear_error_time();
-    }
     erase_obsolete_states(draft, volume);
+    proto::VolumeBackupState& state = edit_backup_state(volume, job, *incarnation);
+    // Release 0.3.0 stored a worker's time, and the leader's clock may have been set back.
+    if (state.backup_time() > now) {
+      state.set_backup_time(std::min(state.submit_time(), now));
+    }
+    if (job.state() == proto::BACKUP_JOB_FAILED) {
+      record_error(state, job, now);
+    } else if (job.state() == proto::BACKUP_JOB_SUCCEEDED) {
+      record_success(state, job, job.outcome().backups(index), now);
+      // The backup was listed before its job ended.
+      if (std::ranges::any_of(read_backup_catalog(draft).jobs, [&](const proto::BackupJob* other) {
+            return absl::EqualsIgnoreCase(other->backup_id(), state.backup_id()) &&
+                   other->kind() == proto::BACKUP_JOB_DELETE && has_lost_backup(*other);
+          })) {
+        state.clear_backup_id();
+      }
+    }
     draft.put_volume(std::move(volume));
+  }
+}
+
+void record_lost_backup(ChangeDraft& draft, const proto::BackupJob& job, std::uint64_t now) {
+  if (!has_lost_backup(job)) {
+    return;
+  }
+  const auto is_lost = [&](const proto::VolumeBackupState& state) {
+    return absl::EqualsIgnoreCase(state.backup_id(), job.backup_id());
+  };
+  // An id does not name its volume, but at most one volume has it.
+  for (const auto& entry : draft.get_state().get_volumes()) {
+    const proto::VolumeRecord* found = draft.find_volume(entry.first);
+    if (found == nullptr || std::ranges::none_of(found->backups(), is_lost)) {
+      continue;
+    }
+    proto::VolumeRecord volume = *found;
+    for (proto::VolumeBackupState& state : *volume.mutable_backups()) {
+      if (is_lost(state)) {
+        state.clear_backup_id();
+        if (job.state() == proto::BACKUP_JOB_FAILED) {
+          record_error(state, job, now);
+        }
+      }
+    }
+    draft.put_volume(std::move(volume));
+    return;
   }
 }
 

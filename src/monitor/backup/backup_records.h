@@ -32,12 +32,23 @@ Result<proto::BackupJob> load_backup_job(const ChangeDraft& draft, std::uint64_t
 void put_backup_job(ChangeDraft& draft, const proto::BackupJob& job);
 void erase_backup_job(ChangeDraft& draft, std::uint64_t job_id);
 
-/// An empty `policy_name` selects the backups by command. Returns null if no job has begun.
+/// Returns null if there is none.
+const proto::BackupPolicy* find_backup_policy(const ChangeDraft& draft, const std::string& name);
+/// Returns an unfinished restore of the backup, or null.
+const proto::BackupJob* find_open_restore(const ChangeDraft& draft, const std::string& backup_id);
+
+// Both return null if no job has begun.
 const proto::VolumeBackupState* find_backup_state(const proto::VolumeRecord& volume,
-                                                  const std::string& target_name,
-                                                  const std::string& policy_name);
+                                                  const proto::BackupPolicy& policy);
+/// Selects the backups by command.
+const proto::VolumeBackupState* find_backup_state(const proto::VolumeRecord& volume,
+                                                  const proto::BackupTarget& target);
 
 /// Adds the job's start, or else its end at `now`, to the records of its volumes.
 void record_backup_job(ChangeDraft& draft, const proto::BackupJob& job, std::uint64_t now);
+
+/// If the finished `job` has shown that its backup is gone or damaged, that backup ceases to be a
+/// volume's latest one.
+void record_lost_backup(ChangeDraft& draft, const proto::BackupJob& job, std::uint64_t now);
 
 }  // namespace kobalt

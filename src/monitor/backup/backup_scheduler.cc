@@ -1,5 +1,7 @@
 #include "monitor/backup/backup_scheduler.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "monitor/backup/backup_jobs.h"
@@ -18,8 +20,7 @@ constexpr int kMaxSearchedVolumeCount = 2000;
 
 bool is_due(const proto::VolumeRecord& volume, const proto::BackupPolicy& policy,
             std::uint64_t now) {
-  const proto::VolumeBackupState* state =
-      find_backup_state(volume, policy.target_name(), policy.name());
+  const proto::VolumeBackupState* state = find_backup_state(volume, policy);
   const std::uint64_t interval = policy.interval_milliseconds();
   // After a step of the clock in either direction, the unsigned differences are large.
   return volume.importer().empty() && !volume.has_import_base() &&
@@ -82,9 +83,11 @@ Result<void> BackupScheduler::apply_once(ChangeDraft& draft, const proto::Backup
     case proto::BackupCommand::kSubmitJob:
       return load_backup_job(draft, command.submit_job().job_id())
           .or_else([&](const Error& /*absence*/) {
-            return queue_backup_job(
-                draft, command.submit_job(), now,
-                command.will_claim() ? now + kSubmitterPriorityMilliseconds : 0);
+            return check_backup_use(draft, command.submit_job()).and_then([&] {
+              return queue_backup_job(
+                  draft, command.submit_job(), now,
+                  command.will_claim() ? now + kSubmitterPriorityMilliseconds : 0);
+            });
           })
           .map(add_job);
     case proto::BackupCommand::kCancelJob:
@@ -94,7 +97,12 @@ Result<void> BackupScheduler::apply_once(ChangeDraft& draft, const proto::Backup
         claim_jobs(draft, command.claim_jobs(), reply);
       });
     case proto::BackupCommand::kReportJob:
-      return apply_report(draft, command.report_job()).map(add_job);
+      return apply_report(draft, command.report_job()).map([&](const proto::BackupJob& job) {
+        add_job(job);
+        if (command.report_job().has_expiry() && !command.report_job().has_outcome()) {
+          grant_expiry(draft, job, command.report_job().expiry(), reply);
+        }
+      });
     case proto::BackupCommand::COMMAND_NOT_SET:
       break;
   }
@@ -244,6 +252,54 @@ Result<void> BackupScheduler::renew_lease(const proto::BackupJobReport& report) 
   return {};
 }
 
+void BackupScheduler::grant_expiry(const ChangeDraft& draft, const proto::BackupJob& job,
+                                   const proto::BackupExpiry& expiry, proto::BackupReply& reply) {
+  // A later policy with the same name counts if it would delete the same backups.
+  const proto::BackupPolicy* policy = find_backup_policy(draft, job.policy_name());
+  const bool may_delete = policy != nullptr && policy->target_name() == job.target_name() &&
+                          policy->keep_count() <= job.keep_count() &&
+                          job.volumes(0).name().starts_with(policy->prefix()) &&
+                          !job.is_cancelled();
+  std::set<std::string>& granted_ids = leases_.at(job.job_id()).expired_backup_ids;
+  granted_ids.clear();
+  for (const std::string& backup_id : expiry.backup_ids()) {
+    if (may_delete && find_open_restore(draft, backup_id) == nullptr) {
+      granted_ids.insert(backup_id);
+    } else {
+      reply.add_protected_backup_ids(backup_id);
+    }
+  }
+}
+
+Result<void> BackupScheduler::check_backup_use(const ChangeDraft& draft,
+                                               const proto::BackupJob& job) const {
+  if (job.kind() == proto::BACKUP_JOB_DELETE) {
+    if (const proto::BackupJob* restore = find_open_restore(draft, job.backup_id())) {
+      return make_error(ErrorCode::kInUse,
+                        "job {0} restores backup {1}; wait, or run `kobalt backup cancel {0}`",
+                        format_job_id(restore->job_id()), job.backup_id());
+    }
+  }
+  for (const auto& [job_id, lease] : leases_) {
+    if (job.kind() == proto::BACKUP_JOB_RESTORE && has_valid_lease(job_id) &&
+        lease.expired_backup_ids.contains(absl::AsciiStrToLower(job.backup_id()))) {
+      return make_error(ErrorCode::kNotFound, "policy '{}' is deleting backup {}",
+                        lease.policy_name, job.backup_id());
+    }
+  }
+  return {};
+}
+
+std::set<std::string> BackupScheduler::list_expiring_policies() const {
+  std::set<std::string> names;
+  for (const auto& [job_id, lease] : leases_) {
+    if (!lease.expired_backup_ids.empty()) {
+      names.insert(lease.policy_name);
+    }
+  }
+  return names;
+}
+
 Result<proto::BackupJob> BackupScheduler::cancel_job(ChangeDraft& draft, std::uint64_t job_id) {
   return load_backup_job(draft, job_id).map([&](proto::BackupJob job) {
     if (is_finished(job)) {
@@ -269,6 +325,7 @@ proto::BackupJob BackupScheduler::finish_job(ChangeDraft& draft, proto::BackupJo
 
 void BackupScheduler::grant_lease(const proto::BackupJob& job) {
   JobLease& lease = leases_[job.job_id()] = {loop_.get_time() + kBackupLeaseTimeout};
+  lease.policy_name = job.policy_name();
   for (const proto::BackupJobVolume& volume : job.volumes()) {
     lease.volume_ids.insert(volume.volume_id());
   }

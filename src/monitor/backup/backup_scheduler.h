@@ -27,6 +27,10 @@ class BackupScheduler {
   /// False only if the term has lasted long enough to tell.
   [[nodiscard]] bool may_have_workers() const;
 
+  /// Returns the policies whose jobs may be deleting backups.
+  [[nodiscard]] std::set<std::string> list_expiring_policies() const;
+  [[nodiscard]] bool has_valid_lease(std::uint64_t job_id) const;
+
   /// Exactly the running jobs have leases.
   void check_invariants(const ChangeDraft& draft) const;
 
@@ -36,6 +40,9 @@ class BackupScheduler {
     std::set<VolumeId> volume_ids;
     /// The origins whose templates the job is storing.
     std::set<VolumeId> origin_ids;
+    std::string policy_name;
+    /// The backups that the job may delete.
+    std::set<std::string> expired_backup_ids;
   };
 
   Result<void> apply_once(ChangeDraft& draft, const proto::BackupCommand& command,
@@ -47,11 +54,16 @@ class BackupScheduler {
                                  const std::string& worker_name);
   Result<proto::BackupJob> apply_report(ChangeDraft& draft, const proto::BackupJobReport& report);
   Result<void> renew_lease(const proto::BackupJobReport& report);
+  /// Protects the backups that are being restored, and all if the job's policy was deleted.
+  void grant_expiry(const ChangeDraft& draft, const proto::BackupJob& job,
+                    const proto::BackupExpiry& expiry, proto::BackupReply& reply);
+  /// Refuses to restore a backup that a policy is deleting, and to delete one during its restore.
+  [[nodiscard]] Result<void> check_backup_use(const ChangeDraft& draft,
+                                              const proto::BackupJob& job) const;
   Result<proto::BackupJob> cancel_job(ChangeDraft& draft, std::uint64_t job_id);
   proto::BackupJob finish_job(ChangeDraft& draft, proto::BackupJob job);
 
   void grant_lease(const proto::BackupJob& job);
-  [[nodiscard]] bool has_valid_lease(std::uint64_t job_id) const;
   /// Ignores the lease of `job_id`.
   [[nodiscard]] bool is_locked(VolumeId volume_id, std::uint64_t job_id) const;
 

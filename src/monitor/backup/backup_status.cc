@@ -34,7 +34,7 @@ void add_volume_status(const proto::VolumeRecord& volume, const BackupCatalog& c
   };
   for (const proto::BackupPolicy* policy : catalog.policies) {
     if (volume.name().starts_with(policy->prefix())) {
-      const auto* state = find_backup_state(volume, policy->target_name(), policy->name());
+      const auto* state = find_backup_state(volume, *policy);
       proto::VolumeBackupState initial;
       initial.set_target_name(policy->target_name());
       initial.set_policy_name(policy->name());
@@ -43,7 +43,7 @@ void add_volume_status(const proto::VolumeRecord& volume, const BackupCatalog& c
     }
   }
   for (const proto::BackupTarget* target : catalog.targets) {
-    if (const auto* state = find_backup_state(volume, target->name(), "")) {
+    if (const auto* state = find_backup_state(volume, *target)) {
       add_entry(*state);
     }
   }
@@ -56,11 +56,14 @@ proto::BackupPolicyStatus assess_policy(const ClusterState& state,
   const auto& volume_ids = state.get_volume_ids();
   for (auto entry = volume_ids.lower_bound(policy.prefix());
        entry != volume_ids.end() && entry->first.starts_with(policy.prefix()); ++entry) {
-    const proto::VolumeBackupState* backup = find_backup_state(
-        state.get_volumes().at(entry->second), policy.target_name(), policy.name());
+    const proto::VolumeBackupState* backup =
+        find_backup_state(state.get_volumes().at(entry->second), policy);
     status.set_volume_count(status.volume_count() + 1);
     status.set_overdue_volume_count(status.overdue_volume_count() +
                                     (is_overdue(backup, policy, now) ? 1 : 0));
+    if (backup != nullptr && backup->error_time() == 0 && !backup->error_message().empty()) {
+      status.set_failed_retention_volume_count(status.failed_retention_volume_count() + 1);
+    }
     status.set_max_age_seconds(
         std::max(status.max_age_seconds(), get_age_milliseconds(backup, now) / 1000));
   }
@@ -75,6 +78,9 @@ Result<proto::BackupReply> query_backups(const ChangeDraft& draft, const BackupS
   reply.set_current_time(now);
   for (std::string& name : scheduler.list_workers()) {
     reply.add_worker_names(std::move(name));
+  }
+  for (const std::string& name : scheduler.list_expiring_policies()) {
+    reply.add_expiring_policy_names(name);
   }
   if (query.job_id() != 0) {
     return load_backup_job(draft, query.job_id()).map([&](proto::BackupJob job) {
@@ -123,7 +129,9 @@ void BackupSurvey::add_to_status(const ClusterState& state, const BackupSchedule
   for (const auto& [key, record] : state.get_backup_records()) {
     needs_worker |= record.has_policy() ||
                     (record.has_job() && record.job().state() == proto::BACKUP_JOB_QUEUED &&
-                     record.job().due_time() <= now);
+                     record.job().due_time() <= now) ||
+                    (record.job().state() == proto::BACKUP_JOB_RUNNING &&
+                     !scheduler.has_valid_lease(record.job().job_id()));
     if (!record.has_policy()) {
       continue;
     }

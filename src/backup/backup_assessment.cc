@@ -1,0 +1,38 @@
+#include "backup/backup_assessment.h"
+
+#include <utility>
+
+#include "backup/backup_damage.h"
+#include "backup/backup_lifecycle.h"
+
+namespace kobalt {
+
+Result<std::vector<StoredBackup>> assess_backups(const Repository& repository,
+                                                 std::uint64_t family) {
+  std::vector<StoredBackup> backups;
+  Result<void> result = repository.list_records(family).and_then([&](const BackupListing& listing) {
+    return visit_backups(repository, listing, [&](Result<StoredBackup> backup) {
+      if (backup) {
+        backups.push_back(std::move(*backup));
+      }
+    });
+  });
+  ObjectStore& store = repository.get_store();
+  DamageFinder finder(repository);
+  for (auto backup = backups.begin(); result && backup != backups.end(); ++backup) {
+    result = finder.find_damage(*backup).map([&](const BackupDamage& damage) {
+      const bool was_damaged = std::exchange(backup->is_damaged, !damage.problem.empty());
+      const std::string key = get_record_key(backup->id, BackupRecordKind::kDamage);
+      if (was_damaged && !backup->is_damaged) {
+        std::ignore = store.delete_object(key);
+      } else if (!was_damaged && backup->is_damaged &&
+                 repository.has_record(backup->id, BackupRecordKind::kBegin).value_or(false)) {
+        // The next assessment repeats it.
+        std::ignore = store.put_object(key, {});
+      }
+    });
+  }
+  return result.map([&] { return std::move(backups); });
+}
+
+}  // namespace kobalt
