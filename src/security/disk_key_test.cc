@@ -78,6 +78,23 @@ class KeyDirectoryTest : public testing::Test {
   std::unique_ptr<KeyStore> store = open_key_directory(directory);
 };
 
+// SEC-55.
+TEST_F(KeyDirectoryTest, FileThatOthersCanAccessBecomesPrivate) {
+  ASSERT_TRUE(store->write_file(0xab, "secret"));
+  std::filesystem::permissions(directory / "00000000000000ab", std::filesystem::perms::others_read,
+                               std::filesystem::perm_options::add);
+  EXPECT_EQ(store->read_files().value().files, KeyFiles({{0xab, "secret"}}));
+  EXPECT_EQ(read_private_file(directory / "00000000000000ab"), "secret");
+}
+
+TEST_F(KeyDirectoryTest, UnreadableFileIsAnErrorAndNotAbsent) {
+  ASSERT_TRUE(store->write_file(0xab, "secret"));
+  std::filesystem::create_directory(directory / "00000000000000cd");
+  const KeyListing listing = store->read_files().value();
+  EXPECT_EQ(listing.files, KeyFiles({{0xab, "secret"}}));
+  EXPECT_TRUE(listing.read_errors.contains(0xcd));
+}
+
 TEST_F(KeyDirectoryTest, ErasureOverwritesTheFileAndItsTemporaryFiles) {
   EXPECT_EQ(store->read_files().value().files, KeyFiles());
   ASSERT_TRUE(store->write_file(0xab, "secret"));

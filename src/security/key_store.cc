@@ -48,6 +48,11 @@ class KeyDirectory final : public KeyStore {
         if (name != get_file_name(disk_id)) {
           continue;
         }
+        // A copy from another boot device may have lost its mode. Refusing it would stop the disk.
+        if (struct stat status{}; ::stat((directory_ / name).c_str(), &status) == 0 &&
+                                  (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+          ::chmod((directory_ / name).c_str(), status.st_mode & S_IRWXU);
+        }
         if (Result<std::string> content = read_text_file(directory_ / name)) {
           listing.files.emplace(disk_id, std::move(*content));
         } else {

@@ -130,16 +130,18 @@ def test_removed_server_stays_until_its_rebuild_has_ended(start_cluster):
     (path,) = cluster.get_disk_paths("server-4")
     survivor_names = ("server-1", "server-2", "server-3")
     for name in survivor_names:
-        throttle_disk(cluster, name, bytes_per_second=MIB // 2)
+        throttle_disk(cluster, name, bytes_per_second=MIB)
     cluster.kill_processes("server-4")
     cluster.run_kobalt("server", "remove", 4)
-    cluster.wait_until_replaced("server-4")
-    # The partitions are read last, so an erasure that succeeds after a quick rebuild is no failure.
-    was_erased = cluster.run_kobalt("disk", "erase", path, check=False).returncode == 0
-    has_left = "server-4" not in cluster.list_servers()
-    assert not (was_erased or has_left) or cluster.get_status()["partitions"]["degraded"] == 0
+    wait_until(lambda: "server-4" not in cluster.list_servers(), "server 4 has left")
+    assert cluster.get_status()["partitions"]["degraded"] == 0
     for name in survivor_names:
         throttle_disk(cluster, name)
-    wait_until(lambda: "server-4" not in cluster.list_servers(), "server 4 has left")
+    cluster.wait_until_healthy()
+
+    cluster.kill_processes("server-3")
+    wait_until(lambda: cluster.get_status()["partitions"]["degraded"], "server 3 is down")
+    assert "three copies" in cluster.run_refused("disk", "erase", path)
+    cluster.start_processes("server-3")
     cluster.wait_until_healthy()
     cluster.run_kobalt("disk", "erase", path)

@@ -212,10 +212,10 @@ void Disk::open_store(const Result<void>& acquired) {
                              continue_with(&Disk::handle_key_slots_erased));
     return;
   }
-  is_record_lost_ = false;
   if (is_encrypted() && !context_.keys.find_key(label_.disk_id)) {
     adopt_label();
     record_.Clear();
+    is_record_lost_ = false;
     handle_unusable(DiskStatus::kFailed, {ErrorCode::kCorrupted, "its key has been destroyed"},
                     false);
     return;
@@ -298,7 +298,8 @@ void Disk::handle_opened(const Result<void>& result) {
     return;
   }
   adopt_label();
-  if (!result || !record_.ParseFromString(std::string(store_->get_owner_record()))) {
+  is_record_lost_ = !result || !record_.ParseFromString(std::string(store_->get_owner_record()));
+  if (is_record_lost_) {
     handle_unusable(
         DiskStatus::kFailed,
         result ? Error{ErrorCode::kCorrupted, "its record is malformed"} : result.error(), false);
