@@ -1,4 +1,4 @@
-"""Gateways and command lines of release 0.2.0, which cannot decode the map after an accepted loss."""
+"""Clients of release 0.2.0, which cannot decode the map after an accepted loss."""
 
 import subprocess
 
