@@ -72,15 +72,32 @@ Result<void> wait_until_resumed(Session& session, const proto::AcceptLossReply& 
   return result;
 }
 
+/// A new leader needs some time to notice that servers are down.
+bool has_stalled_partition(Session& session) {
+  proto::AcceptLossRequest request;
+  request.set_is_dry_run(true);
+  const auto describe_pending_work = [](const proto::AcceptLossReply& reply) {
+    return reply.partition_ids().empty() ? "no partition is stalled" : PendingWork();
+  };
+  return poll_condition(session.get_front_end(), "the servers' states", kReportTimeout,
+                        [&](Duration probe_timeout) {
+                          return session.call_monitor(kAcceptLoss, request, probe_timeout)
+                              .map(describe_pending_work);
+                        })
+      .has_value();
+}
+
 /// Returns whether the commit quorum had to be overridden.
-Result<bool> ensure_commit_quorum(Session& session) {
-  return override_commit_quorum(session).and_then([&](bool was_overridden) -> Result<bool> {
-    // Servers may be waiting to register for a quorum whose loss the leader had not noticed yet.
-    if (was_overridden || wait_until_quiescent(session, kReportTimeout)) {
-      return was_overridden;
-    }
-    return override_commit_quorum(session);
-  });
+Result<bool> ensure_commit_quorum(Session& session, absl::FunctionRef<bool()> may_fence_guests) {
+  return override_commit_quorum(session, may_fence_guests)
+      .and_then([&](bool was_overridden) -> Result<bool> {
+        // Servers may be waiting to register for a quorum whose loss the leader had not noticed
+        // yet.
+        if (was_overridden || wait_until_quiescent(session, kReportTimeout)) {
+          return was_overridden;
+        }
+        return override_commit_quorum(session, may_fence_guests);
+      });
 }
 
 proto::AcceptLossRequest make_dry_run(const AcceptLossOptions& options) {
@@ -117,6 +134,33 @@ Result<proto::AcceptLossReply> send_when_quiescent(Session& session,
   });
 }
 
+std::string describe_dry_run(const proto::AcceptLossReply& reply) {
+  if (reply.partition_ids().empty()) {
+    return "no partition has lost a majority of its copies; see `kobalt status`";
+  }
+  if (reply.starting_server_count() > 0) {
+    return fmt::format(
+        "nothing was changed: {} partitions may lose acknowledged writes. {} servers "
+        "cannot register, so their copies are not known yet. Start the missing "
+        "servers and disks if you can; otherwise --confirm-data-loss registers them "
+        "and salvages whatever their disks still hold",
+        reply.partition_ids_size(), reply.starting_server_count());
+  }
+  return fmt::format(
+      "nothing was changed: {} partitions may lose acknowledged writes. {} Start "
+      "the missing servers and disks if you can; otherwise repeat the command with "
+      "--confirm-data-loss{}{}",
+      reply.partition_ids_size(), describe_loss(reply),
+      reply.unreadable_server_ids().empty() ? "" : " --give-up ",
+      fmt::join(reply.unreadable_server_ids(), ","));
+}
+
+/// Returns what to append to a dry run's description.
+std::string describe_override(Session& session) {
+  const Result<proto::RecoverClusterReply> preview = preview_quorum_override(session);
+  return preview && preview->may_be_outdated() ? fmt::format(". {}", kOutdatedOverrideNotice) : "";
+}
+
 }  // namespace
 
 Result<proto::AcceptLossReply> accept_loss(Session& session, const AcceptLossOptions& options) {
@@ -137,41 +181,33 @@ Result<proto::AcceptLossReply> accept_loss(Session& session, const AcceptLossOpt
       return forward_error(given_up);
     }
   }
+  // Every volume is spread over all partitions, so a stalled one has stopped the guests already.
+  const auto may_fence_guests = [&] {
+    return options.accepts_outdated_archive || has_stalled_partition(session);
+  };
   // Servers whose disks have all failed are no commit quorum, and could not even register.
-  const Result<bool> was_overridden = options.is_confirmed ? ensure_commit_quorum(session) : false;
+  const Result<bool> was_overridden =
+      options.is_confirmed ? ensure_commit_quorum(session, may_fence_guests) : false;
   if (!was_overridden) {
     return forward_error(was_overridden);
   }
   Result<proto::AcceptLossReply> reply = send_when_quiescent(session, options);
   // The leader can know that servers are down before it knows that the commit quorum is lost.
   if (options.is_confirmed && !reply && is_transient_error(reply.error()) &&
-      override_commit_quorum(session).value_or(false)) {
+      override_commit_quorum(session, may_fence_guests).value_or(false)) {
     reply = send_when_quiescent(session, options);
   }
   if (!reply) {
     return forward_error(reply);
   }
-  if (reply->partition_ids().empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{}no partition has lost a majority of its copies; see `kobalt status`",
-                      *was_overridden ? "the running servers are the commit quorum now, and " : "");
-  }
-  if (!options.is_confirmed && reply->starting_server_count() > 0) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "nothing was changed: {} partitions may lose acknowledged writes. {} servers "
-                      "cannot register, so their copies are not known yet. Start the missing "
-                      "servers and disks if you can; otherwise --confirm-data-loss registers them "
-                      "and salvages whatever their disks still hold",
-                      reply->partition_ids_size(), reply->starting_server_count());
-  }
   if (!options.is_confirmed) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "nothing was changed: {} partitions may lose acknowledged writes. {} Start "
-                      "the missing servers and disks if you can; otherwise repeat the command with "
-                      "--confirm-data-loss{}{}",
-                      reply->partition_ids_size(), describe_loss(*reply),
-                      reply->unreadable_server_ids().empty() ? "" : " --give-up ",
-                      fmt::join(reply->unreadable_server_ids(), ","));
+    return make_error(ErrorCode::kFailedPrecondition, "{}{}", describe_dry_run(*reply),
+                      describe_override(session));
+  }
+  if (reply->partition_ids().empty()) {
+    return *was_overridden
+               ? reply
+               : make_error(ErrorCode::kFailedPrecondition, "{}", describe_dry_run(*reply));
   }
   return wait_until_resumed(session, *reply).and_then([&] { return reply; });
 }

@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 
+#include "admin/audit_log.h"
 #include "admin/polling.h"
 #include "admin/trash.h"
 #include "admin/volumes.h"
@@ -220,6 +221,8 @@ Result<void> accept_volume_loss(Session& session, const std::string& volume_name
         "no range of volume {} is index_lost or undecided_write; see `kobalt damage list`",
         volume_name);
   }
+  log_command(session, "damage.accept-loss", volume_name, fmt::format("{} ranges", ranges->size()),
+              ranges->front().volume_id());
   // A second server may report the same range a little later than the first.
   return poll_condition(session.get_front_end(), "the restoration", kServerTimeout, [&](Duration) {
     return list_waiting_ranges(session, ranges->front().volume_id())

@@ -14,22 +14,29 @@ constexpr std::uint64_t kPieceBytes = kMiB;
 /// A server closes a removed disk shortly after it has stopped reporting it.
 constexpr Duration kLockTimeout = std::chrono::seconds(5);
 
+/// Fails while a recovery may have lost the records of the server's copies.
+Result<proto::ListDisksReply> fetch_removed_disks(Session& session, ServerId server_id) {
+  proto::ListDisksRequest request;
+  request.set_server_id(server_id);
+  request.set_lists_removed_disks(true);
+  return session.call_monitor(kListDisks, request);
+}
+
 /// That the monitors do not list a disk proves nothing: blank servers can form a new cluster in an
 /// erased etcd.
 Result<void> check_disk_removed(Session& session, const DiskLabel& label) {
-  proto::ListDisksRequest request;
-  request.set_server_id(label.server_id);
-  request.set_lists_removed_disks(true);
-  return session.call_monitor(kListDisks, request).and_then([&](const auto& reply) -> Result<void> {
-    if (std::ranges::count(reply.removed_disk_ids(), label.disk_id) > 0) {
-      return {};
-    }
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the monitors cannot say whether it is needed: they have no record of disk "
-                      "{} of server {}. If etcd was lost, start that server with the disk and run "
-                      "`kobalt cluster recover`. If no cluster needs it, add --cluster-is-gone",
-                      format_disk_id(label.disk_id), label.server_id);
-  });
+  return fetch_removed_disks(session, label.server_id)
+      .and_then([&](const auto& reply) -> Result<void> {
+        if (std::ranges::count(reply.removed_disk_ids(), label.disk_id) > 0) {
+          return {};
+        }
+        return make_error(
+            ErrorCode::kFailedPrecondition,
+            "the monitors cannot say whether it is needed: they have no record of disk "
+            "{} of server {}. If etcd was lost, start that server with the disk and run "
+            "`kobalt cluster recover`. If no cluster needs it, add --cluster-is-gone",
+            format_disk_id(label.disk_id), label.server_id);
+      });
 }
 
 Result<void> check_disk_unneeded(Session& session, const DiskLabel& label) {
@@ -42,9 +49,13 @@ Result<void> check_disk_unneeded(Session& session, const DiskLabel& label) {
   // A leader sends the map only after a commit quorum has accepted its state, so a restored etcd
   // does not answer.
   const Result<proto::ListServersReply> servers =
-      session.call_monitor(kGetMonitorMap, {}).and_then([&](const auto& /*map*/) {
-        return session.call_monitor(kListServers, {});
-      });
+      session.call_monitor(kGetMonitorMap, {})
+          .and_then(
+              [&](const auto& /*map*/) { return fetch_removed_disks(session, label.server_id); })
+          .and_then([&](const auto& /*disks*/) { return session.call_monitor(kListServers, {}); });
+  if (get_error_code(servers) == ErrorCode::kInUse) {
+    return forward_error(servers);
+  }
   // Fewer than three blank servers in an erased etcd have a quorum, but no partition.
   if (!servers || std::ranges::none_of(servers->servers(), &proto::ServerStatus::partition_count)) {
     return make_error(ErrorCode::kUnavailable, "the monitors cannot say whether it is needed: {}",

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <set>
 
+#include "admin/audit_log.h"
 #include "admin/polling.h"
 #include "protocol/messages/gateway_methods.h"
 #include "protocol/messages/machine_methods.h"
@@ -239,6 +240,9 @@ Result<KeyVersionRange> distribute_keys(Session& session,
   };
   return directory.save_authority(*authority)
       .and_then([&] {
+        log_command(session, "credential.distribute", "cluster",
+                    fmt::format("key version {}, {} credentials excluded", versions.newest,
+                                authority->excluded_ids.size()));
         return poll_machines(session, "every machine to get the new key version", stage_missing);
       })
       .map([&] { return versions; });
@@ -273,6 +277,9 @@ Result<KeyVersionRange> finish_key_rotation(Session& session, bool is_forced) {
               "this command succeeds, or until `kobalt credential install`: {}",
               remaining.newest - 1, announced.error().message);
         }
+        log_command(
+            session, "credential.retire", "cluster",
+            fmt::format("key version {}{}", remaining.newest - 1, is_forced ? ", forced" : ""));
         return remaining;
       });
 }

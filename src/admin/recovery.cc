@@ -59,16 +59,31 @@ Result<std::uint64_t> accept_volumes(Session& session, const std::string& name) 
       .map(&proto::AcceptVolumesReply::accepted_count);
 }
 
-Result<bool> override_commit_quorum(Session& session) {
+Result<proto::RecoverClusterReply> preview_quorum_override(Session& session) {
+  return session.call_monitor(kOverrideQuorum, {});
+}
+
+Result<bool> override_commit_quorum(Session& session, absl::FunctionRef<bool()> may_fence_guests) {
   constexpr Duration kRegistrationDelay = std::chrono::seconds(5);
   proto::RecoverClusterRequest request;
   return retry_on_conflict([&]() -> Result<bool> {
            const Result<proto::RecoverClusterReply> reply =
                session.call_monitor(kOverrideQuorum, request);
            if (reply && reply->has_outage_token()) {
+             if (reply->may_be_outdated() && reply->volume_count() > 0 && !may_fence_guests()) {
+               return make_error(ErrorCode::kFailedPrecondition,
+                                 "nothing was changed: no partition is known to have lost a "
+                                 "majority of its copies, and {} volumes are attached. {} "
+                                 "Start the missing servers if you can; otherwise stop the guests, "
+                                 "and repeat the command with --from-outdated-archive",
+                                 reply->volume_count(), kOutdatedOverrideNotice);
+             }
              request.set_outage_token(reply->outage_token());
              return make_error(ErrorCode::kConflict,
                                "the servers' states keep changing; try again");
+           }
+           if (reply && reply->may_be_outdated()) {
+             session.get_front_end().show_warning(std::string(kOutdatedRecoveryNotice));
            }
            return reply.map(&proto::RecoverClusterReply::was_recovered);
          })

@@ -19,8 +19,11 @@ Result<void> run_accept_loss(Session& session, const GlobalOptions& global,
                  {"salvaged_partition_count", reply->salvaged_partition_count()},
                  {"altered_snapshot_count", reply->altered_snapshot_count()},
                  {"given_up_server_ids", reply->unreadable_server_ids()}},
-                fmt::format("{} partitions serve again. {}", reply->partition_ids_size(),
-                            describe_loss(*reply)));
+                reply->partition_ids().empty()
+                    ? "The running servers are the commit quorum now. No partition has lost a "
+                      "majority of its copies."
+                    : fmt::format("{} partitions serve again. {}", reply->partition_ids_size(),
+                                  describe_loss(*reply)));
   return {};
 }
 
@@ -47,8 +50,13 @@ void add_cluster_commands(const CommandGroup& root) {
       ->type_name("SERVER,...")
       ->delimiter(',')
       ->allow_extra_args(false);
-  parser.add_flag("--confirm-data-loss", options->is_confirmed,
-                  "Without this flag, the command only reports what would be lost");
+  CLI::Option* confirmation =
+      parser.add_flag("--confirm-data-loss", options->is_confirmed,
+                      "Without this flag, the command only reports what would be lost");
+  parser
+      .add_flag("--from-outdated-archive", options->accepts_outdated_archive,
+                "Override the commit quorum even if that fences guests whose partitions all serve")
+      ->needs(confirmation);
 }
 
 }  // namespace kobalt

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "admin/abandoned_copies.h"
+#include "admin/audit_log.h"
 #include "cli/output.h"
 #include "cli/session_action.h"
 
@@ -28,6 +29,7 @@ Result<void> run_list(Session& session, const GlobalOptions& global) {
 
 Result<void> run_export(Session& session, const GlobalOptions& global,
                         const DamageOptions& options) {
+  log_command(session, "damage.export-quarantine", "cluster");
   return export_quarantine(session, options.output_directory).map([&](const auto& paths) {
     print_outcome(global.is_json, {{"paths", paths}},
                   fmt::format("Wrote {} blocks to {}.", paths.size(), options.output_directory));
@@ -36,6 +38,7 @@ Result<void> run_export(Session& session, const GlobalOptions& global,
 
 Result<void> run_clear(Session& session, const GlobalOptions& global,
                        const DamageOptions& options) {
+  log_command(session, "damage.clear-quarantine", "cluster");
   return clear_quarantine(session, options.output_directory).map([&] {
     print_outcome(global.is_json, {{"is_cleared", true}}, "Deleted the quarantined blocks.");
   });
@@ -58,6 +61,7 @@ Result<void> run_accept_loss(Session& session, const GlobalOptions& global,
 
 Result<void> run_export_abandoned(Session& session, const GlobalOptions& global,
                                   const DamageOptions& options) {
+  log_command(session, "damage.export-abandoned", fmt::format("server {}", options.server_id));
   return export_abandoned_copies(session, options.server_id, options.output_directory)
       .map([&](const auto& paths) {
         print_outcome(global.is_json, {{"paths", paths}},

@@ -17,7 +17,7 @@ Result<void> run_recover(Session& session, const GlobalOptions& global,
         outcome.was_recovered()
             ? fmt::format(
                   "Recovered the map and {} volumes.{}", outcome.volume_count(),
-                  outcome.may_be_outdated() ? " They are unverified; see `kobalt status`." : "")
+                  outcome.may_be_outdated() ? fmt::format(" {}", kOutdatedRecoveryNotice) : "")
             : "The state in etcd is current.");
   });
 }

@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "admin/audit_log.h"
 #include "admin/volume_export.h"
 #include "admin/volume_import.h"
 #include "base/units.h"
@@ -41,7 +42,9 @@ Result<void> run_export(Session& session, const GlobalOptions& global,
   // A closed pipe or a file size limit must fail the write, so that the volume is still detached.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  return export_volume(session, options)
+  // An export that fails has disclosed a part of the data, so its start is logged.
+  return log_volume_command(session, "volume.export", options.name)
+      .and_then([&] { return export_volume(session, options); })
       .map(make_outcome_printer(global, "Exported", options.name));
 }
 

@@ -1,5 +1,7 @@
 #include "monitor/access_routes.h"
 
+#include <fmt/ranges.h>
+
 #include "monitor/attach_fence.h"
 #include "monitor/catalog/volume_record.h"
 #include "monitor/state/access_grants.h"
@@ -142,6 +144,32 @@ Result<proto::Empty> handle_revocation(Leader& leader, ChangeDraft& draft,
   });
 }
 
+/// Replies once the servers know of every ended grant, or says which could still serve one.
+void confirm_revocation(Leader& leader, const proto::GatewayRevocation& revocation,
+                        const proto::Empty& /*outcome*/, Responder responder) {
+  leader.get_distributor().distribute_generations(
+      [&leader, name = revocation.gateway_name(),
+       revision = leader.get_state().get_grant_revision(),
+       responder = std::move(responder)]() mutable {
+        const auto is_uninformed = [&](ServerId server_id) {
+          return leader.get_distributor().is_unfenced(server_id, revision);
+        };
+        for (const PartitionRow& row : leader.get_state().get_map().rows) {
+          if (!row.replicas.empty() && row.has_quorum(is_uninformed)) {
+            std::vector<ServerId> server_ids;
+            std::ranges::copy_if(row.get_members(), std::back_inserter(server_ids), is_uninformed);
+            responder.send_error(
+                {ErrorCode::kFailedPrecondition,
+                 fmt::format("{} is revoked, but servers {} do not answer, and may still serve it; "
+                             "reconnect or stop them, and repeat this command",
+                             name, fmt::join(server_ids, " and "))});
+            return;
+          }
+        }
+        responder.send_reply(proto::Empty());
+      });
+}
+
 }  // namespace
 
 void add_access_routes(RequestRouter& router) {
@@ -159,7 +187,10 @@ void add_access_routes(RequestRouter& router) {
                       [](Leader&, ChangeDraft& draft, const auto& request) {
                         return end_snapshot_access(draft, request).map(kMakeEmptyReply);
                       });
-  router.route_update(kRevokeGateway, Scope::kRecords, handle_revocation);
+  router.route_request(kRevokeGateway, [](Leader& leader, auto revocation, Responder responder) {
+    RequestRouter::submit_request(leader, Scope::kRecords, std::move(revocation),
+                                  std::move(responder), handle_revocation, confirm_revocation);
+  });
 }
 
 }  // namespace kobalt

@@ -4,6 +4,7 @@
 #include "monitor/backup/backup_status.h"
 #include "monitor/catalog/snapshot_groups.h"
 #include "monitor/catalog/trash.h"
+#include "monitor/catalog/volume_record.h"
 #include "protocol/messages/audit_log_methods.h"
 #include "protocol/messages/snapshot_group_methods.h"
 #include "protocol/messages/trash_methods.h"
@@ -41,7 +42,42 @@ void add_snapshot_group_routes(RequestRouter& router) {
                        });
 }
 
+namespace {
+
+/// A caller cannot forge an entry of a command that its role may not run, or that the leader logs.
+Result<void> validate_logged_command(const proto::AuditEntry& entry, const Caller& caller) {
+  constexpr std::size_t kMaxTextBytes = 1024;
+  constexpr std::array<std::string_view, 6> kAdminActions{
+      "credential.distribute",   "credential.retire",        "damage.accept-loss",
+      "damage.export-abandoned", "damage.export-quarantine", "damage.clear-quarantine"};
+  if (entry.action() != "volume.export" &&
+      (caller.role == PeerRole::kClient ||
+       std::ranges::count(kAdminActions, entry.action()) == 0)) {
+    return make_error(ErrorCode::kPermissionDenied, "the role {} may not log the action {}",
+                      get_role_name(caller.role), quote_text(entry.action()));
+  }
+  if (entry.target().size() + entry.detail().size() > kMaxTextBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "target and detail exceed {} bytes",
+                      kMaxTextBytes);
+  }
+  return {};
+}
+
+void handle_logged_command(Leader& leader, const proto::AuditEntry& entry, Responder responder) {
+  const Caller caller = responder.get_caller();
+  responder.send_result(validate_logged_command(entry, caller).map([&] {
+    EventRecorder& events = leader.get_events();
+    events.record_event(
+        make_audit_entry(events.make_author(caller, entry),
+                         {entry.action(), entry.target(), entry.detail(), entry.volume_id()}));
+    return proto::Empty();
+  }));
+}
+
+}  // namespace
+
 void add_audit_routes(RequestRouter& router) {
+  router.route_request(kLogCommand, handle_logged_command);
   router.route_update(
       kReadAuditLog, Scope::kQuery, [](Leader& leader, ChangeDraft& draft, const auto& request) {
         return read_audit_log(draft, request, leader.get_options().read_unix_milliseconds());

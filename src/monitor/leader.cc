@@ -56,6 +56,8 @@ Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, 
       status_(context, store_context,
               {state_, tracker_, membership_, plans_, quorum_, gateways_, releases_}),
       space_meter_(context, state_, tracker_),
+      lost_changes_(context, state_, space_meter_),
+      retained_sources_(context, state_, tracker_),
       events_({state_, tracker_, status_, options_, [this] { return get_status(0); }}, pipeline_,
               store_context.leader_token + log.get_term()),
       snapshot_groups_(state_, tracker_, pipeline_),
@@ -94,7 +96,7 @@ void Leader::handle_commit() {
 
 void Leader::run_policies(ChangeDraft& draft) {
   draft.set_author(events_.make_cluster_author());
-  lost_changes_.adopt_archive(draft, leases_);
+  lost_changes_.restore_lost_changes(draft, leases_);
   // It visits every retained copy, which would delay the epochs of a large change.
   if (!draft.has_edits() && tracker_.get_running_time() >= next_copy_scan_time_) {
     next_copy_scan_time_ = tracker_.get_running_time() + tick_interval_ / 2;
@@ -226,9 +228,11 @@ Result<std::string> Leader::handle_heartbeat(proto::HeartbeatRequest request,
     reply_bytes = generation_log_.encode_update(known_epoch, request.generation_revision());
   }
   activity_.record_heartbeat(*server_id, request.samples());
+  lost_changes_.record_heartbeat(*server_id);
   row_confirmation_.handle_heartbeat(request, reply);
   key_custody_.record_heartbeat(*server_id, request.disk_heartbeat().keys());
   tracker_.record_heartbeat(std::move(request));
+  retained_sources_.offer_sources(*server_id);
   const ServerView& view = tracker_.get_view(*server_id);
   reply.set_report_sequence(view.report_sequence);
   reply.set_check_round(view.check_round);

@@ -25,6 +25,7 @@
 #include "monitor/servers/loss_acceptance.h"
 #include "monitor/servers/membership_policy.h"
 #include "monitor/servers/plan_cache.h"
+#include "monitor/servers/retained_source_sender.h"
 #include "monitor/snapshot_group_coordinator.h"
 #include "monitor/space/space_meter.h"
 #include "monitor/state/log_replayer.h"
@@ -59,6 +60,7 @@ class Leader {
   CommitQuorum& get_quorum() { return quorum_; }
   TransactionPipeline& get_pipeline() { return pipeline_; }
   RecoveryService& get_recovery() { return recovery_; }
+  [[nodiscard]] const LostChangeFinder& get_lost_changes() const { return lost_changes_; }
   StatusService& get_status_service() { return status_; }
   PlanCache& get_plans() { return plans_; }
   DiskPolicy& get_disk_policy() { return disk_policy_; }
@@ -137,7 +139,8 @@ class Leader {
   RecoveryService recovery_;
   StatusService status_;
   SpaceMeter space_meter_;
-  LostChangeFinder lost_changes_{loop_, state_, space_meter_};
+  LostChangeFinder lost_changes_;
+  RetainedSourceSender retained_sources_;
   EventRecorder events_;
   BackupScheduler backups_{loop_, options_, state_, leases_};
   BackupSurvey backup_survey_;

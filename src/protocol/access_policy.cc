@@ -13,6 +13,7 @@
 #include "protocol/messages/commit_methods.h"
 #include "protocol/messages/content_id_methods.h"
 #include "protocol/messages/dashboard_methods.h"
+#include "protocol/messages/deletion_log_methods.h"
 #include "protocol/messages/disk_key_methods.h"
 #include "protocol/messages/disk_methods.h"
 #include "protocol/messages/epoch_methods.h"
@@ -25,6 +26,7 @@
 #include "protocol/messages/probe_methods.h"
 #include "protocol/messages/rename_methods.h"
 #include "protocol/messages/repair_methods.h"
+#include "protocol/messages/retained_repair_methods.h"
 #include "protocol/messages/scrub_methods.h"
 #include "protocol/messages/server_methods.h"
 #include "protocol/messages/snapshot_group_methods.h"
@@ -84,6 +86,9 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kActivateEpoch.id, kMonitors},
     {kMeasureVolumes.id, kMonitors},
     {kMeasureExclusiveData.id, kMonitors},
+    {kReadDeletionLog.id, kMonitors},
+    {kOfferRetainedSources.id, kMonitors},
+    {kFetchRetainedBlocks.id, kServers},
     {kGetServerUpdate.id, kServers},
     {kGetPartitionDigests.id, kServers},
     {kComparePartition.id, kServers},
@@ -161,6 +166,7 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kPurgeVolume.id, kAdmins},
     {kListTrash.id, kAdmins},
     {kReadAuditLog.id, kAdmins},
+    {kLogCommand.id, kClients},
     {kChangeBackups.id, kAdmins},
     {kQueryBackups.id, kAdmins},
     {kCreateSnapshotGroup.id, kAdmins},

@@ -168,6 +168,12 @@ void mark_unverified(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord
   remove_holder(volume);
   // A guest that a lost change has fenced may know the archived address.
   volume.clear_access_token();
+  // A lost change may have ended the access to a snapshot too.
+  volume.clear_grants();
+  for (proto::SnapshotRecord& snapshot : *volume.mutable_snapshots()) {
+    snapshot.clear_attachments();
+    snapshot.set_detach_sequence(draft.get_next_sequence());
+  }
   const Generation generation = volume.generation();
   fence_generations(draft, leases, std::move(volume), generation);
 }

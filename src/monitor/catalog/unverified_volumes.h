@@ -18,7 +18,7 @@ void skip_generations(proto::VolumeRecord& volume, std::uint64_t sequence);
 /// Makes a volume safe to use although some of its attachments and snapshots may be unknown.
 void assume_unarchived_changes(ChangeDraft& draft, proto::VolumeRecord volume);
 
-/// The same, but fences the attachment, folds no layer, and makes the volume unverified.
+/// The same, but fences the attachments, folds no layer, and makes the volume unverified.
 void mark_unverified(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume);
 
 Result<proto::AcceptVolumesReply> accept_volumes(ChangeDraft& draft,

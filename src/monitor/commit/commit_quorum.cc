@@ -325,8 +325,11 @@ std::string CommitQuorum::describe_outage() const {
   return fmt::format(
       "no commit quorum: the catalog and the map cannot change while servers {} are down or have "
       "no intact disk; start "
-      "them, or run `kobalt cluster accept-loss --confirm-data-loss` if they are lost for good",
-      fmt::join(missing_ids, ", "));
+      "them, or run `kobalt cluster accept-loss --confirm-data-loss` if they are lost for good{}",
+      fmt::join(missing_ids, ", "),
+      is_established_ ? ""
+                      : ". Nothing proves that etcd is current, so that fences every guest and "
+                        "leaves every volume unverified");
 }
 
 }  // namespace kobalt

@@ -5,6 +5,7 @@
 #include "base/mutation.h"
 #include "monitor/catalog/unverified_volumes.h"
 #include "monitor/commit/commit_sets.h"
+#include "monitor/commit/outdated_decisions.h"
 #include "monitor/status/findings.h"
 #include "protocol/messages/layer_codec.h"
 
@@ -18,9 +19,12 @@ constexpr Duration kMeasurementInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
-LostChangeFinder::LostChangeFinder(EventLoop& loop, const ClusterState& state,
+LostChangeFinder::LostChangeFinder(const RpcContext& context, const ClusterState& state,
                                    SpaceMeter& space_meter)
-    : state_(state), space_meter_(space_meter), survey_timer_(loop) {
+    : state_(state),
+      space_meter_(space_meter),
+      deletions_(context, state),
+      survey_timer_(context.loop) {
   // Every recovery starts a new term.
   if (state.get_commits().has_lost_changes()) {
     survey_timer_.start(kSurveyInterval, [this] { start_survey(); });
@@ -76,17 +80,27 @@ proto::OfferArchiveReply LostChangeFinder::handle_offer(const proto::OfferArchiv
   return reply;
 }
 
-void LostChangeFinder::adopt_archive(ChangeDraft& draft, LeaseTable& leases) {
+void LostChangeFinder::restore_lost_changes(ChangeDraft& draft, LeaseTable& leases) {
   std::erase_if(archives_, [this](const auto& entry) { return !find_range(entry.first); });
   if (archives_.empty()) {
+    deletions_.repeat_deletions(draft, leases);
     return;
   }
   const auto& [sequence, archive] = *archives_.rbegin();
-  spdlog::warn("taking over the volumes of the later archive with sequence={}", sequence);
+  spdlog::warn("taking over the records of the later archive with sequence={}", sequence);
   adopt_volumes(draft, leases, archive);
+  adopt_decisions(draft, archive);
+  deletions_.record_adoption();
   proto::LostChanges lost = draft.get_lost_changes();
   lost.mutable_ranges(find_range(sequence).value())->set_archive_sequence(sequence);
   draft.set_lost_changes(lost);
+}
+
+Result<void> LostChangeFinder::check_complete() const {
+  if (!archives_.empty()) {
+    return make_error(ErrorCode::kUnavailable, "the leader is taking over a later archive");
+  }
+  return deletions_.check_complete();
 }
 
 void LostChangeFinder::start_survey() {

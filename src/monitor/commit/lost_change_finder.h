@@ -6,23 +6,28 @@
 
 #include "monitor/catalog/lease_table.h"
 #include "monitor/commit/archive_download.h"
+#include "monitor/commit/deletion_collector.h"
 #include "monitor/space/space_meter.h"
 #include "monitor/state/change_draft.h"
 
 namespace kobalt {
 
 /// Finds on the servers what a recovery from an outdated state has lost: later archives, whose
-/// volumes it takes over, and data that the catalog does not explain, which it reports.
+/// records it takes over, deletions, which it repeats, and data that the catalog does not explain,
+/// which it reports.
 class LostChangeFinder {
  public:
   /// The references outlive the finder.
-  LostChangeFinder(EventLoop& loop, const ClusterState& state, SpaceMeter& space_meter);
+  LostChangeFinder(const RpcContext& context, const ClusterState& state, SpaceMeter& space_meter);
 
   /// Fails with kStaleMonitors while the server must send its archive before it may replace it.
   [[nodiscard]] Result<void> check_archive_replaceable(const proto::CommitReport& report) const;
   proto::OfferArchiveReply handle_offer(const proto::OfferArchiveRequest& offer);
-  /// Takes over one received archive, if there is any. `draft` has no edit yet.
-  void adopt_archive(ChangeDraft& draft, LeaseTable& leases);
+  void record_heartbeat(ServerId server_id) { deletions_.record_heartbeat(server_id); }
+  /// Takes over one received archive, or else repeats lost deletions. `draft` has no edit yet.
+  void restore_lost_changes(ChangeDraft& draft, LeaseTable& leases);
+  /// Fails with kUnavailable while something that a running server has sent is not restored yet.
+  [[nodiscard]] Result<void> check_complete() const;
 
   void add_to_status(proto::ClusterStatus& status) const;
 
@@ -35,6 +40,7 @@ class LostChangeFinder {
 
   const ClusterState& state_;
   SpaceMeter& space_meter_;
+  DeletionCollector deletions_;
   std::map<std::uint32_t, ArchiveDownload> downloads_;
   /// By the sequence of their last change. Each stays until its adoption has taken effect.
   std::map<std::uint64_t, ClusterState> archives_;

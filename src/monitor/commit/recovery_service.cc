@@ -52,18 +52,6 @@ proto::StateChange build_provisional_state(proto::StateChange snapshot, const Cl
   return snapshot;
 }
 
-void log_recovery(RecoveryPlan& plan, const AuditAuthor& author) {
-  if (get_stated_version(plan.snapshot) == ClusterVersion::kVersion1) {
-    return;
-  }
-  auto& entries = *plan.snapshot.mutable_audit_entries();
-  proto::AuditEntry entry = make_audit_entry(
-      author, {"cluster.recover", "cluster",
-               plan.evidence == RecoveryEvidence::kAllVoters ? "" : "with possible data loss"});
-  entry.set_entry_id(entries.empty() ? 1 : entries.rbegin()->entry_id() + 1);
-  entries.Add(std::move(entry));
-}
-
 }  // namespace
 
 RecoveryService::RecoveryService(EventLoop& loop, const ClusterState& state, CommitQuorum& quorum,
@@ -99,8 +87,8 @@ void RecoveryService::recover_cluster(const proto::RecoverClusterRequest& reques
         make_refusal("too few servers have reported to tell whether etcd is current; start them");
   }
   if (reply.was_recovered()) {
-    start_attempt(archives_.plan_recovery(state_, loop_.generate_random()), std::move(responder),
-                  author);
+    start_attempt(archives_.plan_recovery(state_, loop_.generate_random(), author),
+                  std::move(responder));
   } else {
     responder.send_reply(reply);
   }
@@ -125,17 +113,18 @@ void RecoveryService::override_quorum(const proto::RecoverClusterRequest& reques
   } else if (!request.has_outage_token() || request.outage_token() != outage_token) {
     proto::RecoverClusterReply reply = make_refusal(quorum_.get_outage());
     reply.set_outage_token(outage_token);
+    reply.set_may_be_outdated(!pipeline_.is_established());
+    reply.set_volume_count(state_.get_catalog_totals().attached_count);
     responder.send_reply(reply);
   } else {
     // The commit that waits for its quorum has not taken effect, and is dropped.
-    start_attempt(plan_quorum_override(state_, pipeline_.is_established(), loop_.generate_random()),
-                  std::move(responder), author);
+    start_attempt(
+        plan_quorum_override(state_, pipeline_.is_established(), loop_.generate_random(), author),
+        std::move(responder));
   }
 }
 
-void RecoveryService::start_attempt(RecoveryPlan plan, Responder responder,
-                                    const AuditAuthor& author) {
-  log_recovery(plan, author);
+void RecoveryService::start_attempt(RecoveryPlan plan, Responder responder) {
   const Duration timeout = plan.snapshot.has_commit_history() ? kExchangeTimeout : Duration::zero();
   attempt_ = {std::move(plan), std::move(responder)};
   const auto start_exchange = [this, timeout] {

@@ -23,7 +23,8 @@ class RecoveryService {
   /// Replaces a stale state with one derived from the servers' archives.
   void recover_cluster(const proto::RecoverClusterRequest& request, std::uint64_t outage_token,
                        Responder responder, const AuditAuthor& author = {});
-  /// Serves kOverrideQuorum.
+  /// Serves kOverrideQuorum. A refusal with a token says whether the override would make the
+  /// volumes unverified, and how many are attached.
   void override_quorum(const proto::RecoverClusterRequest& request, std::uint64_t outage_token,
                        Responder responder, const AuditAuthor& author = {});
 
@@ -39,7 +40,7 @@ class RecoveryService {
     absl::btree_set<ServerId> server_ids;
   };
 
-  void start_attempt(RecoveryPlan plan, Responder responder, const AuditAuthor& author);
+  void start_attempt(RecoveryPlan plan, Responder responder);
   [[nodiscard]] bool has_every_voter() const;
   void finish_attempt();
 

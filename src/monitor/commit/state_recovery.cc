@@ -7,18 +7,17 @@
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
-#include "monitor/catalog/hidden_origins.h"
-#include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/unverified_volumes.h"
 #include "monitor/catalog/volume_deletion.h"
 #include "monitor/commit/archive_proof.h"
 #include "monitor/commit/commit_sets.h"
+#include "monitor/commit/lost_deletions.h"
+#include "monitor/commit/outdated_decisions.h"
 #include "monitor/recovery/unconfirmed_rows.h"
 #include "monitor/state/commit_history.h"
 #include "monitor/state/log_replayer.h"
 #include "placement/map_codec.h"
 #include "protocol/messages/commit_methods.h"
-#include "protocol/messages/layer_codec.h"
 
 namespace kobalt {
 namespace {
@@ -26,15 +25,56 @@ namespace {
 constexpr Incarnation kIncarnationGap = 1 << 10;
 constexpr std::size_t kMaxListedServers = 20;
 
-/// Returns `snapshot` with volumes that are safe although it may lack changes.
-proto::StateChange guard_volumes(proto::StateChange snapshot, RecoveryEvidence evidence,
-                                 std::uint64_t archive_sequence) {
+/// The entry's id exceeds those of the lost entries. Even the latest archive lacks some events.
+void log_recovery(proto::StateChange& snapshot, RecoveryEvidence evidence,
+                  const AuditAuthor& author) {
+  if (get_stated_version(snapshot) == ClusterVersion::kVersion1) {
+    return;
+  }
+  auto& entries = *snapshot.mutable_audit_entries();
+  proto::AuditEntry entry = make_audit_entry(
+      author, {"cluster.recover", "cluster",
+               evidence == RecoveryEvidence::kAllVoters ? "" : "with possible data loss"});
+  entry.set_entry_id((entries.empty() ? 0 : entries.rbegin()->entry_id()) + kCounterGap);
+  entries.Add(std::move(entry));
+}
+
+/// Returns the start of what a recovery from `source` may lose.
+proto::LostRange begin_lost_range(const ClusterState& source) {
+  proto::LostRange range;
+  range.set_archive_sequence(source.get_change_sequence());
+  if (source.is_enabled(Feature::kDeletionLogs)) {
+    // While no volume has been accepted, the deletions that an earlier recovery lost still count.
+    const auto& ranges = source.get_commits().lost_changes().ranges();
+    const bool continues_range =
+        !ranges.empty() && ranges.rbegin()->recovery_revision() != 0 &&
+        source.get_catalog_totals().unverified_ids.size() == source.get_volumes().size();
+    range.set_source_revision(continues_range ? ranges.rbegin()->source_revision()
+                                              : source.get_generation_revision());
+  }
+  return range;
+}
+
+/// Returns `snapshot` with records that are safe although it may lack changes.
+proto::StateChange guard_records(proto::StateChange snapshot, RecoveryEvidence evidence,
+                                 proto::LostRange range, const AuditAuthor& author) {
+  log_recovery(snapshot, evidence, author);
+  if (evidence == RecoveryEvidence::kAllVoters) {
+    return snapshot;
+  }
   snapshot.set_alteration_sequence(snapshot.sequence());
   ClusterState state;
   KOBALT_CHECK(state.apply_change(std::move(snapshot)).has_value());
   const bool is_outdated =
       evidence == RecoveryEvidence::kNone && state.is_enabled(Feature::kProvenRecovery);
+  if (state.is_enabled(Feature::kDeletionLogs)) {
+    range.set_recovery_revision(state.get_generation_revision());
+  }
   ChangeDraft draft(state);
+  draft.set_author(author);
+  if (is_outdated) {
+    withdraw_outdated_decisions(draft);
+  }
   LeaseTable leases({}, {});
   for (const auto& [volume_id, encoded] : state.get_encoded_volumes()) {
     const proto::VolumeRecord& volume = state.get_volumes().at(volume_id);
@@ -46,9 +86,8 @@ proto::StateChange guard_volumes(proto::StateChange snapshot, RecoveryEvidence e
   proto::StateChange guarded = state.build_snapshot();
   if (is_outdated) {
     proto::LostChanges& lost = *guarded.mutable_commit_history()->mutable_lost_changes();
-    proto::LostRange& range = *lost.add_ranges();
-    range.set_archive_sequence(archive_sequence);
     range.set_recovery_sequence(guarded.sequence());
+    *lost.add_ranges() = range;
     lost.set_is_accepted(false);
     guarded.mutable_disk_encryption()->set_may_be_outdated(true);
   }
@@ -57,8 +96,7 @@ proto::StateChange guard_volumes(proto::StateChange snapshot, RecoveryEvidence e
 
 /// Returns the snapshot of `state` with `map`, and with counters far above its own and `known`.
 proto::StateChange skip_counters(const ClusterState& state, ClusterMap map,
-                                 const proto::KnownState& known, RecoveryEvidence evidence,
-                                 std::uint64_t random) {
+                                 const proto::KnownState& known, std::uint64_t random) {
   proto::StateChange snapshot = state.build_snapshot();
   snapshot.set_sequence(std::max(state.get_sequence(), known.archive_sequence()) + kCounterGap);
   map.epoch = std::max(map.epoch, known.epoch()) + kCounterGap;
@@ -70,6 +108,7 @@ proto::StateChange skip_counters(const ClusterState& state, ClusterMap map,
   for (proto::ServerRecord& record : *snapshot.mutable_servers()) {
     // The server may have started again, unknown to the state.
     record.set_is_stopped_cleanly(false);
+    record.set_command_sequence(snapshot.sequence());
   }
   // Ids and revisions continue from the highest in the catalog. With a constant gap, two recoveries
   // from one state would issue the same ids.
@@ -94,9 +133,7 @@ proto::StateChange skip_counters(const ClusterState& state, ClusterMap map,
     *commits.mutable_previous_sets() = commits.sets();
     commits.clear_new_disk_ids();
   }
-  return evidence == RecoveryEvidence::kAllVoters
-             ? snapshot
-             : guard_volumes(std::move(snapshot), evidence, state.get_change_sequence());
+  return snapshot;
 }
 
 /// Orders archives. A second founding, with a permit from a backup, never displaces the first.
@@ -118,75 +155,14 @@ bool has_disk(const proto::ServerRecord& record, std::uint64_t disk_id) {
   return std::ranges::count(record.disks(), disk_id, &proto::DiskState::disk_id) > 0;
 }
 
-bool is_volume_deleted(const proto::GenerationEntry& entry, VolumeId volume_id) {
-  return entry.is_deleted() && volume_id <= entry.volume_id() &&
-         entry.volume_id() - volume_id <= entry.preceding_count();
-}
-
-/// By volume id and revision.
-using DeletionTable =
-    absl::btree_map<std::pair<VolumeId, std::uint64_t>, const proto::GenerationEntry*>;
-
-bool has_deleted_volume(const DeletionTable& deletions, VolumeId volume_id) {
-  return std::any_of(
-      deletions.lower_bound({volume_id, 0}), deletions.end(),
-      [&](const auto& later) { return is_volume_deleted(*later.second, volume_id); });
-}
-
-bool has_hidden_volume(const DeletionTable& deletions, VolumeId volume_id) {
-  return std::any_of(
-      deletions.lower_bound({volume_id, 0}), deletions.lower_bound({volume_id + 1, 0}),
-      [](const auto& own) { return is_layer_map_of_hidden_volume(own.second->layer_map()); });
-}
-
-/// Returns whether a server cannot read the snapshot with `layers` any more.
-bool has_deleted_snapshot(const DeletionTable& deletions, VolumeId volume_id,
-                          const proto::LayerSet& layers) {
-  return std::any_of(
-      deletions.lower_bound({volume_id, 0}), deletions.lower_bound({volume_id + 1, 0}),
-      [&](const auto& own) {
-        return !decode_layer_map(own.second->layer_map()).preserves_reads(decode_layer_set(layers));
-      });
-}
-
-/// Deletes the snapshots and the origin of a volume whose data the servers have deleted.
-void remove_deleted_snapshots(ChangeDraft& draft, const DeletionTable& deletions,
-                              VolumeId volume_id) {
-  proto::VolumeRecord volume = *draft.find_volume(volume_id);
-  // Its deletion required that the clone was flattened, and that no snapshot used it.
-  const bool is_origin_deleted =
-      !volume.origins().empty() &&
-      (has_deleted_volume(deletions, volume.origins(0).volume_id()) ||
-       has_deleted_snapshot(deletions, volume.origins(0).volume_id(), volume.origins(0).layers()));
-  if (is_origin_deleted) {
-    volume.set_uses_origins(false);
-    volume.set_is_flattening(false);
-    volume.set_settings_revision(volume.settings_revision() + 1);
-    release_unused_origins(draft, volume);
-    draft.put_volume(volume);
-  }
-  // The last snapshot of an open group is not ready, and ends with its group.
-  for (int index = volume.snapshots_size() - (volume.has_snapshot_group() ? 2 : 1); index >= 0;
-       --index) {
-    const proto::SnapshotRecord& snapshot = volume.snapshots(index);
-    if (snapshot.info().clone_count() == 0 &&
-        ((is_origin_deleted && snapshot.uses_origins()) ||
-         has_deleted_snapshot(deletions, volume_id, snapshot.layers()))) {
-      // Its layer map stays, because a lost change may have kept the layers that it would fold.
-      volume.mutable_snapshots()->DeleteSubrange(index, 1);
-      release_unused_origins(draft, volume);
-      draft.put_volume(volume);
-    }
-  }
-}
-
 }  // namespace
 
-RecoveryPlan plan_quorum_override(const ClusterState& state, bool is_current,
-                                  std::uint64_t random) {
+RecoveryPlan plan_quorum_override(const ClusterState& state, bool is_current, std::uint64_t random,
+                                  const AuditAuthor& author) {
   RecoveryPlan plan;
   plan.evidence = is_current ? RecoveryEvidence::kQuorum : RecoveryEvidence::kNone;
-  plan.snapshot = skip_counters(state, state.get_map(), {}, plan.evidence, random);
+  plan.snapshot = guard_records(skip_counters(state, state.get_map(), {}, random), plan.evidence,
+                                begin_lost_range(state), author);
   if (plan.evidence == RecoveryEvidence::kNone) {
     mark_rows_unconfirmed(state, plan.snapshot);
   }
@@ -319,7 +295,8 @@ RecoveryEvidence StateRecovery::assess_evidence() const {
              : RecoveryEvidence::kNone;
 }
 
-RecoveryPlan StateRecovery::plan_recovery(const ClusterState& stale_state, std::uint64_t random) {
+RecoveryPlan StateRecovery::plan_recovery(const ClusterState& stale_state, std::uint64_t random,
+                                          const AuditAuthor& author) {
   RecoveryPlan plan;
   plan.evidence = assess_evidence();
   plan.source_commits = archive_->get_commits();
@@ -340,6 +317,8 @@ RecoveryPlan StateRecovery::plan_recovery(const ClusterState& stale_state, std::
     latest.set_archive_sequence(
         std::max({latest.archive_sequence(), known.archive_sequence(), known.commit().sequence()}));
   }
+  // The next two steps add changes that no server has.
+  const proto::LostRange lost_range = begin_lost_range(*archive_);
   repeat_lost_deletions();
   delete_second_cluster(stale_state);
   ClusterMap map = archive_->get_map();
@@ -350,7 +329,8 @@ RecoveryPlan StateRecovery::plan_recovery(const ClusterState& stale_state, std::
                             ? entry.incarnation + kIncarnationGap
                             : std::max(entry.incarnation, offer->request.incarnation());
   }
-  plan.snapshot = skip_counters(*archive_, std::move(map), latest, plan.evidence, random);
+  plan.snapshot = guard_records(skip_counters(*archive_, std::move(map), latest, random),
+                                plan.evidence, lost_range, author);
   adopt_disks(plan.snapshot);
   if (plan.evidence == RecoveryEvidence::kNone) {
     mark_rows_unconfirmed(*archive_, plan.snapshot);
@@ -371,35 +351,19 @@ const StateRecovery::Offer* StateRecovery::find_known_offer(ServerId server_id) 
 }
 
 void StateRecovery::repeat_lost_deletions() {
-  DeletionTable entries;
+  LostDeletions deletions;
   for (const auto& [server_id, server] : archive_->get_map().servers) {
     if (const Offer* offer = find_known_offer(server_id)) {
       for (const proto::GenerationEntry& entry : offer->request.deletions()) {
         if (entry.revision() > archive_->get_generation_revision()) {
-          entries[{entry.volume_id(), entry.revision()}] = &entry;
+          deletions.add_entry(entry);
         }
       }
     }
   }
-  if (entries.empty()) {
-    return;
-  }
   ChangeDraft draft(*archive_);
   LeaseTable leases({}, {});
-  // A clone has a higher id than its origin, which it must release first.
-  for (const auto& encoded : std::views::reverse(archive_->get_encoded_volumes())) {
-    const VolumeId volume_id = encoded.first;
-    remove_deleted_snapshots(draft, entries, volume_id);
-    proto::VolumeRecord volume = *draft.find_volume(volume_id);
-    if (count_clones(volume) == 0 && has_deleted_volume(entries, volume_id)) {
-      volume.clear_holder();
-      erase_volume(draft, leases, std::move(volume), "volume.delete");
-    } else if (has_hidden_volume(entries, volume_id) &&
-               !is_mutated("recovery_restores_hidden_volume")) {
-      repeat_hiding(draft, volume);
-      draft.put_volume(std::move(volume));
-    }
-  }
+  deletions.repeat_deletions(draft, leases, LostDeletions::Scope::kArchive);
   KOBALT_CHECK(archive_->apply_change(std::move(draft).build_change()).has_value());
 }
 

@@ -33,7 +33,8 @@ struct RecoveryPlan {
 };
 
 /// Continues from `state` without its commit quorum. `is_current` says that this term had one.
-RecoveryPlan plan_quorum_override(const ClusterState& state, bool is_current, std::uint64_t random);
+RecoveryPlan plan_quorum_override(const ClusterState& state, bool is_current, std::uint64_t random,
+                                  const AuditAuthor& author = {});
 
 /// Collects what the servers offer to a leader whose state is stale, and derives from the latest
 /// archive the state with which the cluster continues. Free of I/O.
@@ -51,7 +52,8 @@ class StateRecovery {
       const proto::RecoverClusterRequest& request, std::uint64_t outage_token) const;
 
   /// `random` makes the ids differ from those of any other recovery.
-  [[nodiscard]] RecoveryPlan plan_recovery(const ClusterState& stale_state, std::uint64_t random);
+  [[nodiscard]] RecoveryPlan plan_recovery(const ClusterState& stale_state, std::uint64_t random,
+                                           const AuditAuthor& author = {});
 
  private:
   struct Offer {

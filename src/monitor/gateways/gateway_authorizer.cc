@@ -223,6 +223,13 @@ Result<void> revoke_gateway(ChangeDraft& draft, const proto::GatewayRevocation& 
     return validity;
   }
   draft.add_command(revocation.request_token());
+  store_revocation(draft, revocation);
+  return {};
+}
+
+void store_revocation(ChangeDraft& draft, const proto::GatewayRevocation& revocation) {
+  const GatewayId gateway_id = compute_gateway_id(revocation.gateway_name());
+  const std::uint64_t exempt_id = revocation.exempt_credential_id();
   draft.put_revocation(revocation);
   draft.log_action({"gateway.revoke", revocation.gateway_name(),
                     exempt_id == 0 ? "" : fmt::format("except {:016x}", exempt_id)});
@@ -233,7 +240,6 @@ Result<void> revoke_gateway(ChangeDraft& draft, const proto::GatewayRevocation& 
       draft.put_volume(proto::VolumeRecord(*volume));
     }
   }
-  return {};
 }
 
 }  // namespace kobalt

@@ -122,5 +122,7 @@ Result<void> end_snapshot_access(ChangeDraft& draft, const proto::GatewayAccessR
 
 /// Also restricts the gateway's grants, from which servers learn of the revocation.
 Result<void> revoke_gateway(ChangeDraft& draft, const proto::GatewayRevocation& revocation);
+/// The same for a revocation that is known to be valid.
+void store_revocation(ChangeDraft& draft, const proto::GatewayRevocation& revocation);
 
 }  // namespace kobalt

@@ -96,6 +96,13 @@ Result<proto::ListDisksReply> list_removed_disks(const ClusterState& state,
                                                  const ServerTracker& tracker, ServerId server_id) {
   proto::ListDisksReply reply;
   if (const proto::ServerRecord* record = find_value(state.get_servers(), server_id)) {
+    if (state.get_history().get_unconfirmed_count() > 0 ||
+        (record->needs_inventory() && !record->is_removed())) {
+      return make_error(ErrorCode::kInUse,
+                        "since a recovery, the monitors do not know which copies server {} has; "
+                        "start it with all of its disks, and run `kobalt wait --healthy`",
+                        server_id);
+    }
     *reply.mutable_removed_disk_ids() = record->removed_disk_ids();
     if (record->is_removed()) {
       if (!is_cluster_fully_replicated(state, tracker)) {

@@ -181,6 +181,17 @@ void record_removed_disks(proto::ServerRecord& record, const DiskStates& previou
   disk_ids.erase(disk_ids.begin(), disk_ids.end() - std::min(disk_ids.size(), kMaxDiskCount));
 }
 
+/// A recovery from an outdated state has lost the reservations of the lowest free ids, or of those
+/// that follow an earlier recovery's first id. So each continues from a high, random id.
+ServerId select_first_server_id(const ClusterState& state) {
+  constexpr ServerId kMinRecoveredId = 10'000;
+  constexpr ServerId kRecoveredIdCount = 45'000;
+  const proto::CommitHistory& commits = state.get_commits();
+  return commits.lost_changes().ranges().empty()
+             ? 1
+             : kMinRecoveredId + (commits.history_id().recovery_id() % kRecoveredIdCount);
+}
+
 }  // namespace
 
 Result<ServerId> parse_server_id(std::uint32_t server_id) {
@@ -242,7 +253,8 @@ void save_deletions(ChangeDraft& draft, const ServerTracker& tracker, ServerId s
 }
 
 Result<proto::ReserveServerIdReply> reserve_server_id(ChangeDraft& draft) {
-  for (ServerId server_id = 1; server_id != 0; ++server_id) {
+  for (ServerId server_id = select_first_server_id(draft.get_state()); server_id != 0;
+       ++server_id) {
     if (draft.find_record(server_id) == nullptr) {
       proto::ReserveServerIdReply reply;
       reply.set_server_id(draft.edit_record(server_id).server_id());

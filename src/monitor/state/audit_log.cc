@@ -66,7 +66,7 @@ AuditLog::Category AuditLog::get_category(const proto::AuditEntry& entry) {
   if (!entry.condition_key().empty()) {
     return kEvents;
   }
-  if (action == "snapshot.create" || action == "snapshot.delete") {
+  if (action == "snapshot.create" || action == "snapshot.delete" || action == "volume.export") {
     return kSnapshots;
   }
   return action.ends_with(".attach") || action.ends_with(".detach") ? kAttachments : kCommands;

@@ -9,7 +9,7 @@ namespace kobalt {
 namespace {
 
 /// `offset_bytes` is a multiple of the block size.
-void write_pieces(DiskStore& store, bool is_second_slot, std::uint64_t offset_bytes,
+void write_pieces(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
                   std::string_view bytes, Callback<void> callback) {
   const std::uint64_t first_index = offset_bytes / kArchivePieceBytes;
   const std::uint64_t end_bytes = offset_bytes + bytes.size();
@@ -23,9 +23,8 @@ void write_pieces(DiskStore& store, bool is_second_slot, std::uint64_t offset_by
                            .data = Buffer::allocate_zeroed(range.block_count * kBlockBytes)};
     copy_bytes(to_byte_span(piece), fragment.data.data());
     compute_checksums(fragment);
-    store.merge_fragment(kArchivePartition, get_archive_key(is_second_slot, start_bytes),
-                         std::move(fragment), SpacePolicy::kUseWholeReserve,
-                         std::move(piece_callback));
+    store.merge_fragment(kArchivePartition, get_slot_key(slot, start_bytes), std::move(fragment),
+                         SpacePolicy::kUseWholeReserve, std::move(piece_callback));
   };
   run_concurrently((end_bytes - 1) / kArchivePieceBytes + 1 - first_index, write_piece,
                    std::move(callback));
@@ -75,20 +74,20 @@ proto::CommitReport build_commit_report(ServerId server_id, const ClusterView& v
   return report;
 }
 
-void append_to_slot(DiskStore& store, bool is_second_slot, std::uint64_t offset_bytes,
+void append_to_slot(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
                     std::string content, Callback<void> callback) {
   KOBALT_CHECK(!content.empty());
   const std::uint64_t tail_bytes = offset_bytes % kBlockBytes;
   if (tail_bytes == 0) {
-    write_pieces(store, is_second_slot, offset_bytes, content, std::move(callback));
+    write_pieces(store, slot, offset_bytes, content, std::move(callback));
     return;
   }
   // The partial block is written again with the same prefix.
   const std::uint64_t start_bytes = offset_bytes - tail_bytes;
   store.read_fragment(
-      get_archive_key(is_second_slot, start_bytes), LayerSet(0),
-      ByteRange{start_bytes, tail_bytes}.get_blocks(), ReadMode::kWithCachedData,
-      [&store, is_second_slot, start_bytes, tail_bytes, content = std::move(content),
+      get_slot_key(slot, start_bytes), LayerSet(0), ByteRange{start_bytes, tail_bytes}.get_blocks(),
+      ReadMode::kWithCachedData,
+      [&store, slot, start_bytes, tail_bytes, content = std::move(content),
        callback = std::move(callback)](const Result<ChunkFragment>& block) mutable {
         if (!block) {
           callback(forward_error(block));
@@ -97,7 +96,23 @@ void append_to_slot(DiskStore& store, bool is_second_slot, std::uint64_t offset_
                               start_bytes));
         } else {
           content.insert(0, to_string_view(block->data.get_span().first(tail_bytes)));
-          write_pieces(store, is_second_slot, start_bytes, content, std::move(callback));
+          write_pieces(store, slot, start_bytes, content, std::move(callback));
+        }
+      });
+}
+
+void read_slot_piece(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
+                     std::uint64_t slot_bytes, Callback<std::string> callback) {
+  const std::uint64_t size_bytes = std::min(kArchivePieceBytes, slot_bytes - offset_bytes);
+  const BlockRange range = ByteRange{offset_bytes, size_bytes}.get_blocks();
+  store.read_fragment(
+      get_slot_key(slot, offset_bytes), LayerSet(0), range, ReadMode::kWithData,
+      [=, callback = std::move(callback)](const Result<ChunkFragment>& blocks) mutable {
+        if (!blocks || blocks->checksums.size() != range.block_count) {
+          callback(
+              make_error(ErrorCode::kCorrupted, "offset_bytes={} is unreadable", offset_bytes));
+        } else {
+          callback(std::string(to_string_view(blocks->data.get_span().first(size_bytes))));
         }
       });
 }

@@ -16,14 +16,24 @@ namespace kobalt {
 /// In no map, so repair and deletion never touch it.
 inline constexpr PartitionId kArchivePartition = std::numeric_limits<PartitionId>::max();
 
-inline ChunkKey get_archive_key(bool is_second_slot, std::uint64_t offset_bytes) {
-  return {std::numeric_limits<VolumeId>::max() - (is_second_slot ? 1 : 2),
-          static_cast<ChunkIndex>(offset_bytes / kChunkBytes)};
+/// The slots of the DeletionLog, which follow the archive's.
+inline constexpr int kDeletionSlotCount = 4;
+
+constexpr VolumeId get_archive_slot(bool is_second_slot) {
+  return std::numeric_limits<VolumeId>::max() - (is_second_slot ? 1 : 2);
+}
+
+constexpr VolumeId get_deletion_slot(std::uint32_t index) {
+  return get_archive_slot(false) - 1 - index;
+}
+
+inline ChunkKey get_slot_key(VolumeId slot, std::uint64_t offset_bytes) {
+  return {slot, static_cast<ChunkIndex>(offset_bytes / kChunkBytes)};
 }
 
 inline bool is_archive_volume(VolumeId volume_id) {
-  return volume_id == get_archive_key(false, 0).volume_id ||
-         volume_id == get_archive_key(true, 0).volume_id;
+  return get_deletion_slot(kDeletionSlotCount - 1) <= volume_id &&
+         volume_id <= get_archive_slot(true);
 }
 
 /// Returns the disk with the latest archive, or else the first. `open_disks` is not empty.
@@ -41,8 +51,13 @@ proto::CommitReport build_commit_report(ServerId server_id, const ClusterView& v
 
 /// Writes `content` after the first `offset_bytes` of a slot, which a crash leaves intact. Fails
 /// with kCorrupted if their last block is unreadable.
-void append_to_slot(DiskStore& store, bool is_second_slot, std::uint64_t offset_bytes,
+void append_to_slot(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
                     std::string content, Callback<void> callback);
+
+/// Returns the piece at `offset_bytes`, a multiple of kArchivePieceBytes, of a slot that has
+/// `slot_bytes`. Fails with kCorrupted if a block is unreadable.
+void read_slot_piece(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
+                     std::uint64_t slot_bytes, Callback<std::string> callback);
 
 /// Frees the blocks of a slot, from `first_key` on.
 void erase_slot(DiskStore& store, const ChunkKey& first_key, Callback<void> callback);

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/byte_range.h"
 #include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/server_methods.h"
 #include "server/archive/archive_layout.h"
@@ -58,23 +57,17 @@ void ArchiveUploader::read_piece(std::uint64_t offset_bytes) {
   if (offset_bytes >= location.size_bytes() || offset_bytes % kArchivePieceBytes != 0) {
     return;
   }
-  const std::uint64_t size_bytes =
-      std::min(kArchivePieceBytes, location.size_bytes() - offset_bytes);
-  const BlockRange range = ByteRange{offset_bytes, size_bytes}.get_blocks();
   proto::OfferArchiveRequest offer = build_offer(open_disks);
   offer.set_offset_bytes(offset_bytes);
-  disk.get_store().read_fragment(
-      get_archive_key(location.is_second_slot(), offset_bytes), LayerSet(0), range,
-      ReadMode::kWithData,
-      [this, size_bytes, range,
-       offer = std::move(offer)](const Result<ChunkFragment>& blocks) mutable {
-        if (!blocks || blocks->checksums.size() != range.block_count) {
+  read_slot_piece(
+      disk.get_store(), get_archive_slot(location.is_second_slot()), offset_bytes,
+      location.size_bytes(), [this, offer = std::move(offer)](Result<std::string> piece) mutable {
+        if (piece) {
+          offer.set_content(std::move(*piece));
+        } else {
           spdlog::error("the archive is unreadable at offset_bytes={}", offer.offset_bytes());
           offer.set_is_unreadable(true);
-          send_offer(offer);
-          return;
         }
-        offer.set_content(std::string(to_string_view(blocks->data.get_span().first(size_bytes))));
         send_offer(offer);
       });
 }

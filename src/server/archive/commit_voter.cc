@@ -104,8 +104,8 @@ void CommitVoter::write_archive(proto::CommitOrder order) {
                               (archive.copy_id() != 0));
   location.set_size_bytes(archive.offset_bytes() + content.size());
   *location.mutable_commit() = order.commit();
-  append_to_slot(disk->get_store(), location.is_second_slot(), archive.offset_bytes(),
-                 std::move(content),
+  append_to_slot(disk->get_store(), get_archive_slot(location.is_second_slot()),
+                 archive.offset_bytes(), std::move(content),
                  lifetime_.guard([this, archive, location,
                                   order = std::move(order)](const Result<void>& result) mutable {
                    if (result && archive.has_change_sequence()) {
@@ -136,7 +136,8 @@ void CommitVoter::free_spare_slot(std::uint64_t disk_id, const Error& error) {
       disk->get_record().archive().size_bytes()) {
     spdlog::warn("the monitors' archive lacks space on disk {:016x}: {}", disk_id, error.message);
   }
-  erase_slot(disk->get_store(), get_archive_key(!disk->get_record().archive().is_second_slot(), 0),
+  erase_slot(disk->get_store(),
+             {get_archive_slot(!disk->get_record().archive().is_second_slot()), 0},
              lifetime_.guard([this, error](const Result<void>& /*erased*/) {
                finish_order(tl::unexpected(error));
              }));

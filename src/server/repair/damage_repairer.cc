@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "server/repair/chunk_source.h"
+#include "server/repair/retained_repair.h"
 
 namespace kobalt {
 namespace {
@@ -15,6 +16,7 @@ constexpr std::size_t kMaxRunningAttempts = 8;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 5s;
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kRetainedSourceLifetime = 3s;
 
 std::vector<BlockRange> list_slot_ranges(SlotMask slots) {
   std::vector<BlockRange> ranges;
@@ -68,6 +70,11 @@ void DamageRepairer::accept_loss(const ChunkKey& key) {
   }
   chunk.retry_delay = {};
   repair_chunk(key, [] {});
+}
+
+void DamageRepairer::set_retained_sources(proto::RetainedSourceList list) {
+  retained_sources_ = std::move(list);
+  source_timer_.start(kRetainedSourceLifetime, [this] { retained_sources_.Clear(); });
 }
 
 std::uint64_t DamageRepairer::count_unknown_blocks(const ChunkKey& key) const {
@@ -313,8 +320,13 @@ void DamageRepairer::check_unknown_blocks(const ChunkKey& key, bool has_every_me
       return;
     }
     chunk.should_revert = false;
-    finish_attempt(key, layers && ranges.empty() && !store->has_dropped_writes(key) &&
-                            !context_.undecided_writes.contains(key));
+    if (!ranges.empty()) {
+      repair_from_retained_copies(context_, key, *layers, retained_sources_,
+                                  [this, key] { finish_attempt(key, false); });
+      return;
+    }
+    finish_attempt(
+        key, layers && !store->has_dropped_writes(key) && !context_.undecided_writes.contains(key));
   };
   if (DiskStore* store = find_store(key)) {
     store->read_layers(key, context_.lifetime.guard(handle_layers));

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/timer.h"
+#include "protocol/messages/retained_repair.pb.h"
 #include "server/repair/block_findings.h"
 #include "server/repair/chunk_merge.h"
 #include "server/repair/slot_restoration.h"
@@ -31,6 +32,8 @@ class DamageRepairer {
   void repair_chunk(const ChunkKey& key, Task done);
   /// See kAcceptLostSlots.
   void accept_loss(const ChunkKey& key);
+  /// See kOfferRetainedSources.
+  void set_retained_sources(proto::RetainedSourceList list);
 
   /// Returns how many blocks the chunk's last attempt left unknown.
   [[nodiscard]] std::uint64_t count_unknown_blocks(const ChunkKey& key) const;
@@ -95,6 +98,9 @@ class DamageRepairer {
   /// The chunks whose last attempt left dropped writes. No set is empty.
   absl::btree_map<PartitionId, absl::btree_set<ChunkKey>> unresolved_keys_;
   std::size_t running_count_ = 0;
+  proto::RetainedSourceList retained_sources_;
+  /// Clears the sources unless the leader repeats them.
+  Timer source_timer_{context_.loop};
   Timer attempt_timer_;
   Timer poll_timer_;
 };

@@ -38,7 +38,7 @@ void GarbageCollector::save_deletions() {
 void GarbageCollector::collect_all_volumes() {
   save_deletions();
   for (const Disk* disk : context_.assignment.get_disks()) {
-    request_collection(*disk, disk->get_store().list_volumes());
+    collect_after_logging(*disk, disk->get_store().list_volumes());
   }
 }
 
@@ -48,8 +48,14 @@ void GarbageCollector::collect_volumes(const std::vector<VolumeId>& volume_ids) 
   }
   save_deletions();
   for (const Disk* disk : context_.assignment.get_disks()) {
-    request_collection(*disk, volume_ids);
+    collect_after_logging(*disk, volume_ids);
   }
+}
+
+void GarbageCollector::collect_after_logging(const Disk& disk, std::vector<VolumeId> volume_ids) {
+  deletion_log_.save_deletions(disk, [this, &disk, volume_ids = std::move(volume_ids)]() mutable {
+    request_collection(disk, std::move(volume_ids));
+  });
 }
 
 void GarbageCollector::request_collection(const Disk& disk, std::vector<VolumeId> volume_ids) {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "server/archive/deletion_log.h"
 #include "server/replica_context.h"
 
 namespace kobalt {
@@ -52,6 +53,8 @@ class GarbageCollector {
   using Worker = std::shared_ptr<std::uint16_t>;
 
   void save_deletions();
+  /// Calls request_collection once the disk has logged the deletions.
+  void collect_after_logging(const Disk& disk, std::vector<VolumeId> volume_ids);
   void request_collection(const Disk& disk, std::vector<VolumeId> volume_ids);
   /// Returns nothing for a deleted volume.
   [[nodiscard]] std::optional<LayerMap> copy_layer_map(VolumeId volume_id) const;
@@ -61,6 +64,7 @@ class GarbageCollector {
   void finish_batch(const Worker& worker, const Result<CollectionProgress>& progress);
 
   const ReplicaContext& context_;
+  DeletionLog deletion_log_{context_};
   CopyList listed_copies_;
   /// By the index of the disk.
   std::map<std::uint16_t, DiskQueue> queues_;

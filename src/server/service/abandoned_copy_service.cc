@@ -1,9 +1,11 @@
 #include "server/service/abandoned_copy_service.h"
 
 #include "protocol/messages/layer_codec.h"
+#include "protocol/messages/retained_repair_methods.h"
 #include "protocol/messages/scrub_methods.h"
 #include "server/repair/chunk_id.h"
 #include "server/repair/chunk_merge.h"
+#include "server/service/repair_service.h"
 
 namespace kobalt {
 namespace {
@@ -91,11 +93,39 @@ void read_blocks(const ReplicaContext& context, const proto::ReadAbandonedBlocks
       });
 }
 
+void fetch_blocks(const ReplicaContext& context, const proto::FetchBlocksRequest& request,
+                  Responder responder) {
+  const ChunkKey key = decode_chunk_id(request.chunk());
+  const Result<DiskStore*> store =
+      find_store(context, request.header().server_id(), context.locate_chunk(key));
+  const auto& indexes = request.block_indexes();
+  if (!store) {
+    responder.send_error(store.error());
+    return;
+  }
+  if (*store == nullptr || request.header().founding_id() != context.view.get_founding_id() ||
+      indexes.empty() || indexes.size() > kMaxBlocksPerFetch ||
+      indexes[0] > kBlocksPerChunk - static_cast<std::uint32_t>(indexes.size())) {
+    responder.send_error({ErrorCode::kInvalidArgument,
+                          "the copy was deleted, or founding_id or block_indexes is invalid"});
+    return;
+  }
+  (*store)->read_fragment(
+      key, decode_layer_set(request.layers()),
+      {static_cast<std::uint16_t>(indexes[0]), static_cast<std::uint16_t>(indexes.size())},
+      ReadMode::kSurvivingData,
+      [responder = std::move(responder)](const Result<ChunkFragment>& fragment) mutable {
+        fragment ? send_fragment(responder, *fragment) : responder.send_error(fragment.error());
+      });
+}
+
 }  // namespace
 
 void register_abandoned_copy_methods(const ReplicaContext& context, RpcServer& rpc_server) {
   rpc_server.register_method(kListAbandonedChunks,
                              std::bind_front(list_chunks, std::cref(context)));
+  rpc_server.register_method(kFetchRetainedBlocks,
+                             std::bind_front(fetch_blocks, std::cref(context)));
   rpc_server.register_method(kReadAbandonedBlocks,
                              std::bind_front(read_blocks, std::cref(context)));
 }

@@ -13,11 +13,6 @@
 namespace kobalt {
 namespace {
 
-void send_fragment(Responder& responder, const ChunkFragment& fragment) {
-  const EncodedMetadata metadata = encode_fragment(fragment);
-  responder.send_reply(Message{metadata, fragment.data});
-}
-
 /// Returns the runs of consecutive indexes, or nothing if the indexes are invalid.
 std::vector<BlockRange> group_blocks(
     const google::protobuf::RepeatedField<std::uint32_t>& indexes) {
@@ -92,6 +87,11 @@ const Error kMalformedRequest{ErrorCode::kInvalidArgument,
                               "the repair request has too many, too few or unordered elements"};
 
 }  // namespace
+
+void send_fragment(Responder& responder, const ChunkFragment& fragment) {
+  const EncodedMetadata metadata = encode_fragment(fragment);
+  responder.send_reply(Message{metadata, fragment.data});
+}
 
 RepairService::RepairService(const ReplicaContext& context, ContentChecker& content_checker,
                              DamageRepairer& damage_repairer, RpcServer& rpc_server)

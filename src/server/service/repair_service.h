@@ -5,6 +5,8 @@
 
 namespace kobalt {
 
+void send_fragment(Responder& responder, const ChunkFragment& fragment);
+
 /// The source's side of repair: answers the requests of repair_methods.h.
 class RepairService {
  public:

@@ -1,6 +1,8 @@
 #include "server/service/replica_services.h"
 
+#include "protocol/messages/retained_repair_methods.h"
 #include "protocol/messages/scrub_methods.h"
+#include "server/archive/deletion_log.h"
 #include "server/service/abandoned_copy_service.h"
 #include "server/service/space_service.h"
 
@@ -39,6 +41,7 @@ ReplicaServices::ReplicaServices(const ReplicaContext& context, const RpcContext
   register_scrub_methods(rpc_server);
   register_abandoned_copy_methods(context, rpc_server);
   register_space_methods(context, rpc_server);
+  register_deletion_log_method(context, rpc_server);
 }
 
 void ReplicaServices::register_scrub_methods(RpcServer& rpc_server) {
@@ -56,6 +59,10 @@ void ReplicaServices::register_scrub_methods(RpcServer& rpc_server) {
         [responder = std::move(responder)](const auto& result) mutable {
           responder.send_result(result.map([] { return proto::Empty(); }));
         });
+  });
+  rpc_server.register_method(kOfferRetainedSources, [this](auto list, Responder responder) {
+    damage_repairer_.set_retained_sources(std::move(list));
+    responder.send_reply(proto::Empty());
   });
   rpc_server.register_method(kAcceptLostSlots, [this](const auto& request, Responder responder) {
     damage_repairer_.accept_loss({request.volume_id(), request.chunk_index()});

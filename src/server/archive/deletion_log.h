@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "protocol/rpc/rpc_server.h"
+#include "server/replica_context.h"
+
+namespace kobalt {
+
+/// Saves every tombstone and layer map on each disk, so that a recovery from an outdated archive
+/// can repeat the deletions whose data is gone.
+///
+/// A log is a few *segments*, each a concatenation of GenerationUpdate messages that begins with
+/// the whole table. A new segment replaces one that has grown, but not one from before a recovery.
+class DeletionLog {
+ public:
+  explicit DeletionLog(const ReplicaContext& context) : context_(context) {}
+
+  /// Runs `done`, possibly inside this call, once the disk has the view's present deletions or has
+  /// no room for them. Drops it if the disk closes.
+  void save_deletions(const Disk& disk, Task done);
+
+ private:
+  struct Writer {
+    std::uint16_t disk_index = 0;
+    std::uint64_t disk_id = 0;
+    /// In ascending order of the revision that each waits for.
+    std::vector<std::pair<std::uint64_t, Task>> tasks;
+  };
+
+  [[nodiscard]] Disk* find_disk(const Writer& writer) const;
+  void write_next_page(const std::shared_ptr<Writer>& writer);
+  void finish_page(const std::shared_ptr<Writer>& writer, const proto::DeletionSegment& segment,
+                   const Result<void>& result);
+
+  const ReplicaContext& context_;
+  /// By the index of the disk. Owned by the callback of the running write, which a closed store may
+  /// drop.
+  std::map<std::uint16_t, std::weak_ptr<Writer>> writers_;
+};
+
+/// Serves kReadDeletionLog.
+void register_deletion_log_method(const ReplicaContext& context, RpcServer& rpc_server);
+
+}  // namespace kobalt
