@@ -41,4 +41,22 @@ A listing does not show a flipped bit. With `--keep 1`, a pack that the target h
 
 ## Cost
 
-See [feature speed](../docs/reference/feature-speed.md#backups).
+These are from four shared cores, with a load average near 80 on 32. The two command lines ran alternately on one cluster.
+
+| Unchanged volume of 2 TiB | 0.3.0 | Now |
+|---|---|---|
+| 4 MiB of data, detached, MinIO | 0.14 to 0.15 s | 0.14 to 0.16 s |
+| The same with 10,000 more keys among its packs, as for 40 GiB | 0.12 to 0.15 s | 0.42 to 0.63 s |
+| The check alone, of a generated index of 2 TiB with 524,288 empty packs on tmpfs | | 1.4 to 1.6 s, of which the listing is 0.4 s |
+
+So a fully written 2 TiB misses the second on S3: its 525 pages compute to 20 s on this MinIO. They are sequential, and ranges of keys could be listed in parallel.
+A policy's job lists them for the check, the retention and the collection; 0.3.0 did so for the last.
+
+## The random test
+
+`test_backup_random_faults.py` deletes, truncates and flips objects, refuses requests, drops packs, unmounts the directory and damages the key file, and then restores every listed
+backup. On 0.3.0, seed 1 finds DATA-213 in a directory, and a listed backup that does not restore in S3.
+
+Three of 14 further runs failed on the first version of the fix. In two, a second pack of a damaged backup was truncated. It was no longer listed, so nobody
+verified it, and the next backup shared that pack. In the third, the target lost the `.suspect` mark, as it also does in a collection by 0.3.0, and the check declared the backup intact.
+A backup with known damage is now read whole before it becomes a base or is listed again. That downloads the volume once after a loss.

@@ -333,6 +333,10 @@ groups:
         annotations:
           summary: "{{ $value }} volumes of policy {{ $labels.policy }} lack a recent backup. Run kobalt backup status."
           runbook: runbook.md#backup_overdue
+      - alert: KobaltBackupRetentionFailed
+        expr: max without (instance) (kobalt_cluster_findings{kind="backup_retention_failed"})
+        labels: {severity: warning}
+        annotations: {summary: *summary, runbook: "runbook.md#backup_retention_failed"}
       - alert: KobaltNoBackupWorker
         expr: max without (instance) (kobalt_cluster_findings{kind="no_backup_worker"})
         labels: {severity: warning}

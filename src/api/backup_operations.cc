@@ -61,10 +61,9 @@ Result<HttpResponse> handle_policy_creation(const ApiCall& call) {
 }
 
 Result<HttpResponse> handle_policy_deletion(const ApiCall& call) {
-  proto::BackupCommand command;
-  command.set_delete_policy(call.get_string("policy"));
-  return send_backup_command(call.session, command).map([&](const proto::BackupReply& /*reply*/) {
-    return make_json_response({{"name", command.delete_policy()}});
+  const std::string name = call.get_string("policy");
+  return remove_backup_policy(call.session, name).map([&] {
+    return make_json_response({{"name", name}});
   });
 }
 

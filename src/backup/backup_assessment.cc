@@ -1,5 +1,6 @@
 #include "backup/backup_assessment.h"
 
+#include <optional>
 #include <utility>
 
 #include "backup/backup_damage.h"
@@ -18,9 +19,18 @@ Result<std::vector<StoredBackup>> assess_backups(const Repository& repository,
     });
   });
   ObjectStore& store = repository.get_store();
-  DamageFinder finder(repository);
+  std::optional<DamageFinder> finder(repository);
   for (auto backup = backups.begin(); result && backup != backups.end(); ++backup) {
-    result = finder.find_damage(*backup).map([&](const BackupDamage& damage) {
+    Result<BackupDamage> found = finder->find_damage(*backup);
+    // Either its objects were put back, or the mark of a suspect pack is gone.
+    if (found && found->problem.empty() && backup->is_damaged) {
+      found = find_all_damage(repository, *backup);
+      finder.emplace(repository);
+    }
+    if (get_error_code(found) == ErrorCode::kCorrupted) {
+      continue;
+    }
+    result = found.map([&](const BackupDamage& damage) {
       const bool was_damaged = std::exchange(backup->is_damaged, !damage.problem.empty());
       const std::string key = get_record_key(backup->id, BackupRecordKind::kDamage);
       if (was_damaged && !backup->is_damaged) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "backup/backup_content.h"
+
 namespace kobalt {
 
 Result<BackupDamage> DamageFinder::find_damage(const StoredBackup& backup) {
@@ -74,6 +76,17 @@ Result<void> DamageFinder::check_frame(const proto::FrameLocation& frame) {
     entry->second = repository_.read_frames({&frame, 1}).map([](const auto& /*plaintexts*/) {});
   }
   return entry->second;
+}
+
+Result<BackupDamage> find_all_damage(const Repository& repository, const StoredBackup& backup) {
+  return verify_content(repository, backup, [](auto /*ranges*/) { return Result<void>(); })
+      .and_then([&](const std::vector<std::string>& problems) -> Result<BackupDamage> {
+        Result<BackupDamage> damage = DamageFinder(repository).find_damage(backup);
+        if (damage && damage->problem.empty() && !problems.empty()) {
+          return make_error(ErrorCode::kCorrupted, "{}", problems.front());
+        }
+        return damage;
+      });
 }
 
 }  // namespace kobalt

@@ -8,7 +8,7 @@
 
 #include "backup/block_index.h"
 
-// Finds the backups that lack objects, without reading their data. See "Damage" in
+// Finds the backups that lack objects, or need damaged ones. See "Damage" in
 // docs/reference/backup-format.md.
 
 namespace kobalt {
@@ -43,5 +43,9 @@ class DamageFinder {
   /// Nothing below these nodes is damaged.
   absl::flat_hash_set<FrameKey> intact_nodes_;
 };
+
+/// Like DamageFinder::find_damage, but first reads all data, which marks the damaged packs. Fails
+/// with kCorrupted if the target refuses those marks.
+Result<BackupDamage> find_all_damage(const Repository& repository, const StoredBackup& backup);
 
 }  // namespace kobalt

@@ -200,8 +200,20 @@ Result<void> delete_records(const Repository& repository, BackupId id, BackupRec
   if (!tombstone && tombstone.error().code != ErrorCode::kNotFound) {
     return forward_error(tombstone);
   }
+  std::string template_id = tombstone.value_or("");
+  // A pin outlives its manifest. If the target has lost it, it may have lost the template's others.
+  if (const auto parsed = BackupId::parse_text(template_id); parsed && records.has_manifest) {
+    const Result<std::string> pin =
+        store.get_object(get_pin_prefix(*parsed) + id.format_text(), {});
+    if (!pin && pin.error().code != ErrorCode::kNotFound) {
+      return forward_error(pin);
+    }
+    if (!pin && repository.has_record(id, Kind::kManifest).value_or(true)) {
+      template_id.clear();
+    }
+  }
   return delete_objects(store, records.keys)
-      .and_then([&] { return delete_pin(repository, id, tombstone.value_or("")); })
+      .and_then([&] { return delete_pin(repository, id, template_id); })
       .and_then([&] { return store.delete_object(tombstone_key); });
 }
 

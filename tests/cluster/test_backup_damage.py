@@ -62,6 +62,25 @@ def test_damaged_frame_is_sent_again_once_it_is_known(target, command):
     assert target.list_ids() == [*damaged_ids, backup["id"]]
 
 
+def test_damage_stays_known_without_the_mark_of_its_pack(target):
+    volume = ModelVolume.create_random(target.cluster, "vm", MIB)
+    damaged_id = target.create_backup("vm")["id"]
+    flip_bit(target.list_packs(damaged_id)[0])
+    get_json_error(target.cluster, "backup", "verify", damaged_id, "--from", TARGET)
+    next(target.path.rglob("*.suspect")).unlink()
+
+    target.check_restore(target.create_backup("vm")["id"], volume.contents)
+
+
+def test_damaged_base_is_read_whole(target):
+    volume = ModelVolume.create_random(target.cluster, "vm", 8 * MIB)
+    missing_path, flipped_path, _ = target.list_packs(target.create_backup("vm")["id"])
+    missing_path.unlink()
+    flip_bit(flipped_path)
+
+    target.check_restore(target.create_backup("vm")["id"], volume.contents)
+
+
 @pytest.mark.parametrize("pack_index", [0, -1], ids=["data", "index"])
 def test_clone_does_not_use_a_damaged_template(target, pack_index):
     image = ModelVolume.create_random(target.cluster, "debian", MIB)
@@ -76,6 +95,18 @@ def test_clone_does_not_use_a_damaged_template(target, pack_index):
     for backup in backups:
         target.check_restore(backup["id"], image.contents)
     assert backups[1]["uploaded_bytes"] == 0
+
+
+def test_deletion_keeps_a_template_whose_pins_are_missing(target):
+    image = ModelVolume.create_random(target.cluster, "debian", MIB)
+    origin = image.take_snapshot()
+    clones = [image.create_clone(origin, f"vm-{index}") for index in range(2)]
+    deleted_id, kept_id = (target.create_backup(clone.name)["id"] for clone in clones)
+    (target.path / "pins").rename(target.path / "moved")
+
+    target.run_command("delete", deleted_id)
+
+    target.check_restore(kept_id, image.contents)
 
 
 def test_job_writes_nothing_below_a_bare_mount_point(target):

@@ -1,6 +1,7 @@
 """After random faults of the target and of local files, every listed backup restores."""
 
 import random
+import re
 
 import pytest
 from backup_support import SMALL_CLUSTER, TARGET, BackupTarget, SteppedPolicy, list_open_jobs
@@ -8,6 +9,7 @@ from dev_cluster import BLOCK_BYTES, KIB, MIB, wait_until
 from memory_s3 import MemoryS3, make_s3_error
 from test_backups import ModelVolume
 
+FAMILY_PATTERN = re.compile(r"(?<=s)/\w{16}[/-]|/\w{16}-(?=\w{16}$)")
 KEEP_COUNT = 2
 MAX_JOB_COUNT = 6
 
@@ -98,8 +100,6 @@ class FaultHistory:
         self.volumes = [plain, image.create_clone(image.take_snapshot(), "vm")]
         self.policies = [SteppedPolicy(target, volume.name, KEEP_COUNT) for volume in self.volumes]
         self.expected = {}
-        # Keys have random parts, so the seed selects an object by its index in this list.
-        self.known_keys = []
 
     def change_volumes(self):
         for volume in self.volumes:
@@ -109,10 +109,12 @@ class FaultHistory:
                 volume.write_random(offset_bytes, size_bytes)
 
     def select_key(self):
-        keys = self.objects.list_keys()
-        self.known_keys = [key for key in dict.fromkeys(self.known_keys + keys) if key in keys]
+        # Families are random, and sequences follow the order of the jobs.
+        all_keys = sorted(
+            self.objects.list_keys(), key=lambda key: re.sub(FAMILY_PATTERN, "/", key)
+        )
         prefix = self.generator.choice(["packs/"] * 3 + ["backups/", "pins/"])
-        keys = [key for key in self.known_keys if key.startswith(prefix)] or self.known_keys
+        keys = [key for key in all_keys if key.startswith(prefix)] or all_keys
         return keys[int(self.generator.random() * len(keys))]
 
     def damage_object(self):

@@ -11,6 +11,7 @@ from backup_support import (
     SteppedPolicy,
     block_reads,
     get_json_error,
+    list_finding_kinds,
     list_open_jobs,
 )
 from dev_cluster import MIB, TIMEOUT_SECONDS, DevCluster, run_command, wait_until
@@ -222,5 +223,6 @@ def test_refused_deletions_are_reported(s3, s3_target):
     policy.start_job()
 
     assert "AccessDenied" in policy.finish_job()["error"]
+    assert "backup_retention_failed" in list_finding_kinds(s3_target.cluster)
     s3.intercept_request = lambda *_: None
     assert [policy.run_job()] == s3_target.list_ids()

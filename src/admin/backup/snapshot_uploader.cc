@@ -14,6 +14,9 @@
 namespace kobalt {
 namespace {
 
+/// A failed check discards the upload, so it waits a minute for the monitors.
+constexpr int kMaxCheckCount = 6;
+
 /// A snapshot's id may recur after a recovery from outdated state, and an accepted loss changes
 /// its content.
 std::string get_fingerprint(const proto::SnapshotInfo& snapshot) {
@@ -91,8 +94,7 @@ Result<SnapshotUploader::UploadPlan> SnapshotUploader::plan_upload(
   return attempt_.run_blocking([&] { return select_base(plan, *list); }).map([&] { return plan; });
 }
 
-Result<void> SnapshotUploader::select_base(UploadPlan& plan,
-                                           const proto::SnapshotList& snapshots) const {
+Result<void> SnapshotUploader::select_base(UploadPlan& plan, const proto::SnapshotList& snapshots) {
   const Result<BackupListing> listing = repository_.list_records(plan.family);
   if (!listing) {
     return forward_error(listing);
@@ -116,7 +118,7 @@ Result<void> SnapshotUploader::select_base(UploadPlan& plan,
 }
 
 Result<void> SnapshotUploader::consider_base(UploadPlan& plan, const proto::SnapshotList& snapshots,
-                                             BackupId id, const BackupRecords& records) const {
+                                             BackupId id, const BackupRecords& records) {
   const Result<StoredBackup> backup = repository_.read_manifest(id);
   if (!backup) {
     return forward_error(backup);
@@ -129,9 +131,9 @@ Result<void> SnapshotUploader::consider_base(UploadPlan& plan, const proto::Snap
                              (plan.is_template || manifest.job_id() == job.job_id());
   // It is set once the backup was checked. A template's clone checks it in any case.
   std::optional<Result<std::vector<ByteRange>>> lost_ranges;
-  const bool is_suspect = has_found_damage_ || records.has_damage;
+  const bool is_suspect = has_found_damage_ || has_damaged_base_ || records.has_damage;
   if (may_be_result && (is_suspect || !plan.is_template)) {
-    lost_ranges = find_lost_ranges(*backup);
+    lost_ranges = find_lost_ranges(*backup, records.has_damage);
     if (!*lost_ranges) {
       return forward_error(*lost_ranges);
     }
@@ -159,7 +161,8 @@ Result<void> SnapshotUploader::consider_base(UploadPlan& plan, const proto::Snap
     return bridge.map(kIgnoreReply);
   }
   if (!lost_ranges) {
-    lost_ranges = is_suspect ? find_lost_ranges(*backup) : std::vector<ByteRange>();
+    lost_ranges =
+        is_suspect ? find_lost_ranges(*backup, records.has_damage) : std::vector<ByteRange>();
   }
   return lost_ranges->map([&](const std::vector<ByteRange>& ranges) {
     add_bridge_ranges(ranges, *bridge);
@@ -169,18 +172,19 @@ Result<void> SnapshotUploader::consider_base(UploadPlan& plan, const proto::Snap
   });
 }
 
-Result<std::vector<ByteRange>> SnapshotUploader::find_lost_ranges(
-    const StoredBackup& backup) const {
-  return DamageFinder(repository_)
-      .find_damage(backup)
-      .and_then([&](BackupDamage damage) -> Result<std::vector<ByteRange>> {
-        if (damage.has_lost_node) {
-          return make_error(ErrorCode::kCorrupted, "{}", damage.problem);
-        }
-        return verify_records(repository_, backup).map([&] {
-          return std::move(damage.lost_ranges);
-        });
-      });
+Result<std::vector<ByteRange>> SnapshotUploader::find_lost_ranges(const StoredBackup& backup,
+                                                                  bool has_damage_record) {
+  Result<BackupDamage> damage = DamageFinder(repository_).find_damage(backup);
+  has_damaged_base_ |= has_damage_record || (damage && !damage->problem.empty());
+  if (damage && !damage->has_lost_node && has_damaged_base_) {
+    damage = find_all_damage(repository_, backup);
+  }
+  return damage.and_then([&](BackupDamage& found) -> Result<std::vector<ByteRange>> {
+    if (found.has_lost_node) {
+      return make_error(ErrorCode::kCorrupted, "{}", found.problem);
+    }
+    return verify_records(repository_, backup).map([&] { return std::move(found.lost_ranges); });
+  });
 }
 
 Result<StoredBackup> SnapshotUploader::execute_plan(UploadPlan plan) {
@@ -208,6 +212,11 @@ Result<StoredBackup> SnapshotUploader::execute_plan(UploadPlan plan) {
 Result<void> SnapshotUploader::check_unaltered(const UploadPlan& plan,
                                                const proto::GetVolumeRequest& request) const {
   Result<proto::SnapshotList> list = attempt_.call_monitor(kListSnapshots, request);
+  for (int count = 1; count < kMaxCheckCount && !list && is_transient_error(list.error()) &&
+                      attempt_.check_cancellation();
+       ++count) {
+    list = attempt_.call_monitor(kListSnapshots, request);
+  }
   if (get_error_code(list) == ErrorCode::kNotFound) {
     list = proto::SnapshotList();
   }

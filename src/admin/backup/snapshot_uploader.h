@@ -44,11 +44,12 @@ class SnapshotUploader {
 
   /// A nonzero `volume.snapshot_id` selects a template's snapshot, and `snapshot_name` any other.
   Result<UploadPlan> plan_upload(const VolumeReference& volume, const std::string& snapshot_name);
-  Result<void> select_base(UploadPlan& plan, const proto::SnapshotList& snapshots) const;
+  Result<void> select_base(UploadPlan& plan, const proto::SnapshotList& snapshots);
   Result<void> consider_base(UploadPlan& plan, const proto::SnapshotList& snapshots, BackupId id,
-                             const BackupRecords& records) const;
+                             const BackupRecords& records);
   /// Returns the blocks that `backup` has lost. Fails with kCorrupted if it cannot be a base.
-  Result<std::vector<ByteRange>> find_lost_ranges(const StoredBackup& backup) const;
+  Result<std::vector<ByteRange>> find_lost_ranges(const StoredBackup& backup,
+                                                  bool has_damage_record);
   Result<StoredBackup> execute_plan(UploadPlan plan);
   /// For the threads of run_blocking. Fails with kConflict if a snapshot of the plan was altered or
   /// deleted meanwhile.
@@ -68,6 +69,8 @@ class SnapshotUploader {
   int plan_count_ = 0;
   /// Each backup is checked before its manifest, so a base is only checked once that has failed.
   bool has_found_damage_ = false;
+  /// A target that has damaged one object may have damaged more, so a base is then read whole.
+  bool has_damaged_base_ = false;
 };
 
 }  // namespace kobalt

@@ -149,6 +149,13 @@ void BackupSurvey::add_to_status(const ClusterState& state, const BackupSchedule
           fmt::format("has no recent backup of {} volume(s); see `kobalt backup status`",
                       policy.overdue_volume_count())));
     }
+    if (policy.failed_retention_volume_count() > 0) {
+      findings.push_back(make_finding(
+          "backup_retention_failed", "backup policy " + policy.name(),
+          fmt::format(
+              "cannot delete the expired backups of {} volume(s); see `kobalt backup status`",
+              policy.failed_retention_volume_count())));
+    }
   }
   if (needs_worker && !scheduler.may_have_workers()) {
     findings.push_back(make_finding("no_backup_worker", "the cluster",
