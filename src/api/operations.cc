@@ -4,8 +4,8 @@
 
 #include "api/backup_operations.h"
 #include "api/cluster_operations.h"
-#include "api/preconditions.h"
 #include "api/retries.h"
+#include "api/sequences.h"
 #include "api/volume_operations.h"
 
 namespace kobalt {

@@ -234,6 +234,9 @@ Result<proto::BackupJob> submit_backup_job(Session& session, const BackupJobOpti
     const std::size_t separator = is_creation ? name.find('@') : std::string::npos;
     proto::BackupJobVolume& volume = *job.add_volumes();
     volume.set_name(name.substr(0, separator));
+    const VolumeReference pinned = session.resolve_pins(name);
+    volume.set_volume_id(pinned.volume_id);
+    volume.set_snapshot_id(pinned.snapshot_id);
     if (separator == name.size() - 1 && !name.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "'{}' lacks the snapshot's name", name);
     }

@@ -34,7 +34,8 @@ Result<void> validate_job(const proto::BackupJob& job) {
 Result<void> resolve_volumes(ChangeDraft& draft, proto::BackupJob& job) {
   std::set<VolumeId> volume_ids;
   for (proto::BackupJobVolume& member : *job.mutable_volumes()) {
-    const Result<proto::VolumeRecord> volume = load_volume(draft, member.name());
+    const Result<proto::VolumeRecord> volume =
+        load_volume(draft, member.name(), member.volume_id());
     if (Result<void> validity = volume.and_then(check_no_import); !validity) {
       return validity;
     }
@@ -45,7 +46,9 @@ Result<void> resolve_volumes(ChangeDraft& draft, proto::BackupJob& job) {
     }
     const auto snapshot =
         std::ranges::find_if(volume->snapshots(), [&](const proto::SnapshotRecord& record) {
-          return !record.is_hidden() && record.info().name() == member.snapshot_name();
+          return !record.is_hidden() && record.info().name() == member.snapshot_name() &&
+                 (member.snapshot_id() == 0 ||
+                  member.snapshot_id() == get_snapshot_id(record.layers()));
         });
     const bool has_snapshot = snapshot != volume->snapshots().end();
     if (!member.snapshot_name().empty() && !has_snapshot) {

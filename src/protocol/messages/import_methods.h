@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/result.h"
 #include "protocol/messages/import.pb.h"
 #include "protocol/messages/message.h"
 #include "protocol/messages/volume.pb.h"
