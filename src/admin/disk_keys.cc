@@ -98,13 +98,13 @@ Result<SealedKeys> collect_sealed_keys(FrontEnd& front_end, const std::string& c
                 .and_then(ask_monitors)
           : read_sealed_keys(options);
   if (!copies && !options.source_directories.empty()) {
-    return copies;
+    return forward_error(copies);
   }
   SealedKeys sealed_keys = copies.value_or(SealedKeys());
   for (const std::string& path : paths) {
     const Result<SealedKeys> slots = read_key_slots(path);
     if (!slots && std::ranges::count(options.disk_paths, path) > 0) {
-      return slots;
+      return forward_error(slots);
     }
     std::ranges::copy_if(slots.value_or(SealedKeys()), std::back_inserter(sealed_keys),
                          [&, label = read_disk_label(path)](const proto::SealedKey& sealed) {

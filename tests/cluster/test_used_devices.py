@@ -106,3 +106,18 @@ def test_disk_at_a_removed_path_is_converted(start_cluster):
     )
     has_plaintext = MARKER in removed_path.read_bytes()
     assert not has_plaintext
+
+
+def test_server_starts_beside_a_disk_of_another_server(start_cluster):
+    """HANG-351."""
+    cluster = start_cluster(**OPTIONS | {"disks": 2})
+    cluster.wait_until_healthy()
+    path = cluster.get_disk_paths("server-1")[1]
+    cluster.stop_processes("server-1")
+    shutil.copyfile(cluster.get_disk_paths("server-2")[0], path)
+    expected_contents = path.read_bytes()
+    cluster.try_start_processes("server-1", "--timeout=1s")
+    cluster.wait_for_problem("belongs to server 2")
+    wait_for_disk_state(cluster, cluster.get_disk_paths("server-1")[0], "up")
+    is_unchanged = path.read_bytes() == expected_contents
+    assert is_unchanged

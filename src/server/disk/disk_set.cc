@@ -378,17 +378,21 @@ void DiskSet::reopen_disks(Task done) {
 }
 
 Result<void> DiskSet::validate_paths() const {
-  // A disk without a label may be this server's with a damaged header, which must not stop the
-  // others.
-  const bool has_own_disk = std::ranges::any_of(disks_, &Disk::has_own_label);
+  const auto is_refused = [](const Disk* disk) {
+    return disk->get_status() == DiskStatus::kOffline &&
+           disk->get_error().code == ErrorCode::kFailedPrecondition;
+  };
+  // A refused disk must not stop the others, unless it is a copy of one, which may be the older.
+  const bool has_own_disk = std::ranges::any_of(
+      disks_, [&](const Disk* disk) { return disk->has_own_label() && !is_refused(disk); });
   std::size_t unavailable_count = 0;
   for (const Disk* disk : disks_) {
     if (disk->get_status() != DiskStatus::kOffline) {
       continue;
     }
     const Error& error = disk->get_error();
-    if ((error.code == ErrorCode::kFailedPrecondition && is_configured(*disk) && is_listed(*disk) &&
-         (disk->has_label() || !has_own_disk)) ||
+    if ((is_refused(disk) && is_configured(*disk) && is_listed(*disk) &&
+         (!has_own_disk || find_user(disk->get_labeled_disk_id()) != nullptr)) ||
         (error.code == ErrorCode::kUnavailable && ++unavailable_count == disks_.size())) {
       return make_error(error.code, "cannot use disk {}: {}", disk->get_path(), error.message);
     }

@@ -64,8 +64,8 @@ class DiskSet {
   void open_new_paths(Task done);
   /// Calls Disk::reopen_disk on every open disk.
   void reopen_disks(Task done);
-  /// Fails if a path holds another server's disk, if one holds foreign data and none a disk of this
-  /// server, or if none can be opened.
+  /// Fails if a path holds foreign data or another server's disk and none a usable disk of this
+  /// server, if two hold copies of one disk, or if none can be opened.
   [[nodiscard]] Result<void> validate_paths() const;
   /// Fails if no disk can be opened because keys are missing. Requires the registration, which
   /// tells a destroyed key from a lost one.
