@@ -101,8 +101,7 @@ void flush_and_detach(const proto::VolumeInfo& target, ExportTable& exports,
       detach_if_exported(key, exports, std::move(callback));
     }
   };
-  // A shared volume's clients use no host cache, and a read would take it from the other side.
-  if (!target.standby().empty() || !exports.check_unused(key)) {
+  if (!exports.check_unused(key)) {
     detach({});
   } else {
     exports.flush_host_cache(key, std::move(detach));

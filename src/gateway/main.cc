@@ -15,6 +15,7 @@
 #include "base/label.h"
 #include "config/cluster_config.h"
 #include "config/decimal_options.h"
+#include "gateway/device/device_release.h"
 #include "gateway/device/device_sweeper.h"
 #include "gateway/gateway.h"
 #include "gateway/host/linux_host.h"
@@ -39,6 +40,7 @@ constexpr const char* kDefaultHttpAddress = "127.0.0.1:17200";
 constexpr const char* kDefaultSocketGroup = "kobalt";
 /// After this long, a stopping gateway ends its remaining attachments as in a crash.
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
+constexpr Duration kResizePollInterval = std::chrono::milliseconds(20);
 
 struct Arguments {
   std::string config_path;
@@ -100,12 +102,19 @@ Result<void> serve_until_signal(GatewayEnvironment& environment, const Arguments
                                       environment.host, *dispatcher, handle_restoration);
   gateway->set_resumption_handler([] { sd_notify(0, "READY=1"); });
   Timer shutdown_timer(loop);
+  const std::function<void()> suspend_exports = [&] {
+    if (!environment.resources.devices.try_stop_resizes()) {
+      shutdown_timer.start(kResizePollInterval, suspend_exports);
+      return;
+    }
+    shutdown_timer.start(kShutdownTimeout, [&] { loop.stop(); });
+    gateway->suspend_exports([&] { loop.stop(); });
+  };
   const auto signal_watcher = watch_shutdown_signals(loop, [&] {
     if (!std::exchange(is_stopping, true)) {
       spdlog::info("stopping");
       sweeper.stop_sweeping();
-      shutdown_timer.start(kShutdownTimeout, [&] { loop.stop(); });
-      gateway->suspend_exports([&] { loop.stop(); });
+      suspend_exports();
     }
   });
   if (!signal_watcher) {
@@ -235,6 +244,9 @@ int main(int argc, char** argv) {
   if (argc == 3 && std::string_view(argv[1]) == kobalt::ConnectionKeeper::kChildOption) {
     kobalt::ConnectionKeeper::run_child(argv[2]);
     return EXIT_SUCCESS;
+  }
+  if (argc == 3 && argv[1] == kobalt::device::kFlushChildOption) {
+    return kobalt::device::run_flush_child(argv[2]);
   }
   kobalt::Arguments arguments;
   CLI::App app("Exports Kobalt volumes to guests.", "kobalt-gateway");

@@ -32,6 +32,7 @@ def build_initramfs(cluster, directory):
     shutil.copy("/bin/busybox", root / "bin")
     shutil.copy(Path(__file__).with_name("device_host_init.sh"), root / "init")
     install_program(BIN_DIRECTORY / "kobalt-gateway", root)
+    install_program("/usr/bin/setpriv", root)
     run_command("strip", "--strip-debug", root / "bin/kobalt-gateway")
     shutil.copytree(cluster.directory / "credentials", root / "cluster/credentials")
     config_path = write_machine_config(cluster, GATEWAY_NAME, "/run/kobalt")

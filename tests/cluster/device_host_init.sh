@@ -20,8 +20,10 @@ ip link set eth0 up
 ip address add 10.0.2.15/24 dev eth0
 ip route add 127.0.0.0/8 via 10.0.2.2
 
+# A command, with its arguments, that runs the gateway.
+launcher=
 start_gateway() {
-  kobalt-gateway --config /cluster/kobalt.toml --threads 1 --http-address off \
+  $launcher kobalt-gateway --config /cluster/kobalt.toml --threads 1 --http-address off \
     >/dev/console 2>&1 3>&- 4>&- &
   gateway_pid=$!
 }

@@ -39,6 +39,7 @@ def make_volume(size_gib=1, extra_specs=None):
         "class": "Volume",
         "id": str(uuid.uuid4()),
         "_name_id": None,
+        "encryption_key_id": None,
         "size": size_gib,
         "volume_type": {"class": "VolumeType", "extra_specs": extra_specs or {}},
     } | make_attachments()
@@ -166,7 +167,12 @@ def test_kernel_device_is_attached_migrated_and_evacuated(cluster, driver, tmp_p
     with start_device_host(cluster, tmp_path) as host:
         host.run_command("start_gateway")
         wait_until(lambda: len(cluster.query_json("gateway", "list")) == 2, "the gateway connects")
-        connection = driver.call_method("initialize_connection", volume, CONNECTOR)
+        # After `reset-state`, Cinder has no record of the first guest's attachment.
+        reserved = volume | make_attachments(None)
+        refused = driver.try_method("initialize_connection", reserved, CONNECTOR)
+        assert "is attached to gateway-1" in refused["error"]
+        migrating = volume | make_attachments({"host": "gateway-1"}, None)
+        connection = driver.call_method("initialize_connection", migrating, CONNECTOR)
         assert connection["driver_volume_type"] == "local"
         assert get_gateway_names() == {"gateway-1", GATEWAY_NAME}
         device_path = connection["data"]["device_path"]
@@ -217,3 +223,19 @@ def test_device_that_two_concurrent_detaches_have_kept_is_detached(cluster, star
         # A later attachment is not Cinder's.
         cluster.attach_volume(get_name(extended))
         assert "is attached" in driver.try_method("delete_volume", extended)["error"]
+
+
+def test_attachment_that_cinder_has_no_record_of_gets_no_second_user(cluster, driver):
+    volume = make_volume()
+    driver.call_method("create_volume", volume)
+    # `reset-state` has deleted the record of this attachment, and a second guest has reserved one.
+    cluster.attach_volume(get_name(volume))
+    reserved = volume | make_attachments(None)
+    refused = driver.try_method("initialize_connection", reserved, {"host": "gateway-1"})
+    assert "no record" in refused["error"]
+    # An encryptor that a crashed copy has left open would be formatted by the next one.
+    encrypted = volume | {"encryption_key_id": str(uuid.uuid4())}
+    refused = driver.try_method("initialize_connection", encrypted, {"host": "gateway-1"})
+    assert "is encrypted" in refused["error"]
+    driver.call_method("clear_download", None, volume)
+    driver.call_method("delete_volume", volume)

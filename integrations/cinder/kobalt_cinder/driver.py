@@ -75,6 +75,8 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
             Path(self.configuration.kobalt_api_settings_file), self.configuration.kobalt_api_timeout
         )
         self._kept_devices = KeptDevices(Path(cfg.CONF.state_path) / "kobalt-kept-devices")
+        # The volume and gateway names of the copies by Cinder that this process has attached.
+        self._copy_connections: set[tuple[str, str]] = set()
 
     def check_for_setup_error(self) -> None:
         self._api.send_request("GET", "/v1/status")
@@ -158,9 +160,18 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
 
     def initialize_connection(self, volume: Any, connector: Connector) -> dict[str, Any]:
         gateway_name = self._get_gateway_name(connector)
+        is_for_guest = any(
+            not attachment.connector or attachment.connector == connector
+            for attachment in volume.volume_attachment
+        )
+        is_kept = gateway_name in self._kept_devices.list_gateway_names(volume.name)
+        if not is_kept and gateway_name in self._fetch_gateway_names(volume):
+            self._check_device_reusable(volume, gateway_name, is_for_guest)
         self._kept_devices.remove_device(volume.name, gateway_name)
         self._detach_unused_devices(volume)
         device_path = self._attach_to_gateway(volume, gateway_name)
+        if not is_for_guest:
+            self._copy_connections.add((volume.name, gateway_name))
         return {
             "driver_volume_type": "local",
             "data": {"device_path": device_path, "discard": True},
@@ -168,6 +179,8 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
 
     def terminate_connection(self, volume: Any, connector: Connector | None, **_: Any) -> bool:
         """Returns whether the device remains for another attachment. No connector means all."""
+        if connector:
+            self._copy_connections.discard((volume.name, self._get_gateway_name(connector)))
         if connector and self._has_other_attachment(volume, connector):
             self._kept_devices.add_device(volume.name, self._get_gateway_name(connector))
             return True
@@ -176,6 +189,28 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
                 self._detach_from_gateway(volume, gateway_name)
                 self._kept_devices.remove_device(volume.name, gateway_name)
         return False
+
+    def clear_download(self, context: Any, volume: Any) -> None:
+        """Ends the attachment of an image copy that a crash of cinder-volume has interrupted."""
+        try:
+            self.terminate_connection(volume, None)
+        except ApiError as error:
+            LOG.warning("%s stays attached: %s", volume.name, error)
+
+    def _check_device_reusable(self, volume: Any, gateway_name: str, is_for_guest: bool) -> None:
+        """Raises unless the device that `gateway_name` already has may get another user."""
+        if is_for_guest:
+            if not self._list_connectors(volume, gateway_name):
+                raise exception.InvalidVolume(
+                    reason=f"{volume.name} is attached to {gateway_name}, which Cinder has no "
+                    "record of; make sure that nothing uses it, and detach it there"
+                )
+        # The path may lead to dm-crypt. A copy would read plaintext there, or format it.
+        elif (volume.name, gateway_name) not in self._copy_connections and volume.encryption_key_id:
+            raise exception.InvalidVolume(
+                reason=f"{volume.name} is encrypted and attached to {gateway_name}, so Cinder "
+                "cannot copy it on that host; detach it first"
+            )
 
     def _create_clone(self, volume: Any, source_path: str) -> None:
         body = {"new_name": volume.name, "may_exist": True} | select_placement(volume)
@@ -228,10 +263,12 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
 
     def _attach_to_gateway(self, volume: Any, gateway_name: str) -> str:
         """Returns the address. Only a live migration, or a copy by Cinder, needs a second host."""
+        other_names = [name for name in self._fetch_gateway_names(volume) if name != gateway_name]
         body = {
             "gateway": gateway_name,
             "protocol": self.PROTOCOL,
-            "migrate": any(name != gateway_name for name in self._fetch_gateway_names(volume)),
+            # The API refuses a plain attach beside a holder that Cinder has no record of.
+            "migrate": any(self._list_connectors(volume, name) for name in other_names),
             "may_exist": True,
         }
         response = self._api.send_request("POST", f"/v1/volumes/{volume.name}/attach", body)

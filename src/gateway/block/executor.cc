@@ -38,7 +38,8 @@ void Executor::submit_request(RequestSource& source, const GuestRequest& request
   *operation = {.source = &source,
                 .request = request,
                 .payload = std::move(payload),
-                .reader_id = source.get_reader_id()};
+                .reader_id = source.get_reader_id(),
+                .sequence_number = submitted_count_++};
   for (Operation& orphan : orphans_) {
     orphan.is_superseded |=
         has_overlap(ByteRange{orphan.request.offset_bytes, orphan.request.size_bytes},
@@ -115,6 +116,14 @@ void Executor::cancel_orphaned_reads() {
   }
 }
 
+bool Executor::has_completed_requests(std::uint64_t request_count) const {
+  const auto is_later = [&](const Operation& operation) {
+    return operation.sequence_number >= request_count;
+  };
+  return std::ranges::all_of(running_operations_, is_later) &&
+         std::ranges::all_of(held_operations_, is_later);
+}
+
 void Executor::visit_pending_requests(
     const RequestSource& source,
     absl::FunctionRef<void(const GuestRequest&, const Buffer&)> visitor) const {
@@ -153,6 +162,7 @@ Callback<T> Executor::make_completion(OperationIterator operation) {
 void Executor::finish_operation(OperationIterator operation, Result<GuestReply> reply) {
   RequestSource* const source = operation->source;
   const GuestRequest request = operation->request;
+  failed_write_count_ += !reply && request.is_mutation() ? 1 : 0;
   if (source == nullptr) {
     memory_.release_bytes(request.get_cost_bytes());
     orphans_.erase(operation);

@@ -98,6 +98,11 @@ class Executor {
   /// costs as they end.
   void remove_source(const RequestSource& source);
 
+  [[nodiscard]] std::uint64_t get_submitted_count() const { return submitted_count_; }
+  /// Returns whether each of the first `request_count` requests has completed or is an orphan.
+  [[nodiscard]] bool has_completed_requests(std::uint64_t request_count) const;
+  [[nodiscard]] std::uint64_t get_failed_write_count() const { return failed_write_count_; }
+
   /// From now on a request that fails stays pending, because the volume is being suspended.
   void retain_failures() { retains_failures_ = true; }
   /// Visits each request of `source` that has not completed, with its payload.
@@ -112,6 +117,8 @@ class Executor {
     GuestRequest request;
     Buffer payload;
     ReaderId reader_id = ReaderId::kNone;
+    /// The count of the requests that were submitted before it.
+    std::uint64_t sequence_number = 0;
     /// The progress of kWriteZeros.
     std::uint32_t zeroed_bytes = 0;
     /// The parts of a mutation that the volume is still writing, each within one chunk.
@@ -157,6 +164,8 @@ class Executor {
   WriteOrder repeated_writes_;
   /// Of the last successful request. Its partition is the likeliest to have a quorum.
   std::uint64_t last_offset_bytes_ = 0;
+  std::uint64_t submitted_count_ = 0;
+  std::uint64_t failed_write_count_ = 0;
   bool retains_failures_ = false;
   Timer cancellation_timer_;
   /// Starts the writes that a repeated one has held.

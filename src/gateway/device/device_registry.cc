@@ -1,19 +1,15 @@
 #include "gateway/device/device_registry.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <chrono>
 #include <filesystem>
-#include <fstream>
 #include <map>
-#include <vector>
 
 #include "base/check.h"
-#include "config/text_file.h"
 #include "io/child_process.h"
 #include "protocol/messages/export_address.h"
 
@@ -22,30 +18,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The udev rule and LVM's filter recognize the devices by these indexes, before they are
-/// configured.
-constexpr std::uint32_t kFirstIndex = 10'000;
 constexpr std::uint32_t kIndexCount = 10'000;
 /// At this interval the kernel looks for requests that it has sent on a replaced socket.
 constexpr int kRepeatIntervalMilliseconds = 1000;
-constexpr std::uint64_t kSysfsSectorBytes = 512;
-constexpr std::chrono::seconds kFlushTimeout{20};
-
-fs::path get_sysfs_path(std::uint32_t index) { return fmt::format("/sys/block/nbd{}", index); }
-
-std::string read_attribute(const fs::path& path) {
-  return std::string(absl::StripTrailingAsciiWhitespace(read_text_file(path).value_or("")));
-}
-
-std::vector<fs::path> list_directory(const fs::path& directory) {
-  std::vector<fs::path> paths;
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
-       entry.increment(error)) {
-    paths.push_back(entry->path());
-  }
-  return paths;
-}
+constexpr std::chrono::seconds kAttributeTimeout{20};
 
 /// Returns the indexes of the devices whose identifiers start with `prefix`, by identifier.
 std::map<std::string, std::uint32_t> list_devices(const std::string& prefix) {
@@ -65,8 +41,20 @@ std::map<std::string, std::uint32_t> list_devices(const std::string& prefix) {
 
 void set_repeat_interval(std::uint32_t index) {
   const fs::path path = get_sysfs_path(index) / "queue/io_timeout";
-  if (read_attribute(path) != std::to_string(kRepeatIntervalMilliseconds) &&
-      !(std::ofstream(path) << kRepeatIntervalMilliseconds << std::flush)) {
+  const std::string value = std::to_string(kRepeatIntervalMilliseconds);
+  if (read_attribute(path) == value) {
+    return;
+  }
+  // The write may wait uninterruptibly for the device's requests. See run_flush_child.
+  const auto deadline = std::chrono::steady_clock::now() + kAttributeTimeout;
+  const Result<ProgramOutcome> outcome =
+      run_program({"sh", "-c", R"(echo "$0" >"$1" & wait $!)", value, path}, [&]() -> Result<void> {
+        if (std::chrono::steady_clock::now() > deadline) {
+          return make_error(ErrorCode::kUnavailable, "timeout");
+        }
+        return {};
+      });
+  if (!outcome || outcome->exit_status != 0) {
     spdlog::warn("cannot write {}, so a restart may delay requests by 30 s", path.string());
   }
 }
@@ -81,21 +69,6 @@ void remove_link_and_device(const std::string& identifier, std::uint32_t index) 
   if (const Result<void> disconnected = disconnect_device(index); !disconnected) {
     spdlog::warn("{}", disconnected.error().message);
   }
-}
-
-/// Returns their directories in sysfs.
-std::vector<fs::path> list_device_and_partitions(std::uint32_t index) {
-  std::vector<fs::path> directories = list_directory(get_sysfs_path(index));
-  std::erase_if(directories, [](const fs::path& path) {
-    std::error_code error;
-    return !fs::exists(path / "partition", error);
-  });
-  directories.push_back(get_sysfs_path(index));
-  return directories;
-}
-
-bool is_listed_as_source(const fs::path& table_path, const std::string& name) {
-  return absl::StrContains("\n" + read_text_file(table_path).value_or(""), "\n/dev/" + name + " ");
 }
 
 }  // namespace
@@ -126,6 +99,23 @@ bool DeviceRegistry::has_claim(const std::string& identifier) const {
   return claims_.contains(identifier);
 }
 
+bool DeviceRegistry::try_begin_resize() {
+  const std::scoped_lock lock(claim_mutex_);
+  resize_count_ += is_stopping_ ? 0 : 1;
+  return !is_stopping_;
+}
+
+void DeviceRegistry::end_resize() {
+  const std::scoped_lock lock(claim_mutex_);
+  --resize_count_;
+}
+
+bool DeviceRegistry::try_stop_resizes() {
+  const std::scoped_lock lock(claim_mutex_);
+  is_stopping_ = true;
+  return resize_count_ == 0;
+}
+
 std::optional<std::uint32_t> DeviceRegistry::find_device(const std::string& identifier) const {
   const auto devices = list_devices(identifier_prefix_);
   const auto found = devices.find(identifier);
@@ -152,9 +142,10 @@ Result<std::uint32_t> DeviceRegistry::connect_or_create(const DeviceSettings& se
   }
   // A program that has resolved an old link is then unlikely to find another volume there.
   const std::uint64_t hash = XXH64(settings.identifier.data(), settings.identifier.size(), 0);
-  for (std::uint32_t count = 0; count < kIndexCount; ++count) {
+  const std::uint32_t index_count = std::min(kIndexCount, count_supported_indexes());
+  for (std::uint32_t count = 0; count < index_count; ++count) {
     const auto index =
-        static_cast<std::uint32_t>(kFirstIndex + ((hash % kIndexCount + count) % kIndexCount));
+        static_cast<std::uint32_t>(kFirstIndex + ((hash % index_count + count) % index_count));
     if (std::error_code error; fs::exists(get_sysfs_path(index), error)) {
       continue;
     }
@@ -164,7 +155,7 @@ Result<std::uint32_t> DeviceRegistry::connect_or_create(const DeviceSettings& se
     }
   }
   return make_error(ErrorCode::kFailedPrecondition, "all {} device indexes are in use",
-                    kIndexCount);
+                    index_count);
 }
 
 void DeviceRegistry::remove_device(const std::string& identifier) {
@@ -193,68 +184,6 @@ void DeviceRegistry::disconnect_unclaimed_devices() {
   }
 }
 
-std::string get_device_path(std::uint32_t index) { return fmt::format("/dev/nbd{}", index); }
-
 std::string get_write_log_path(const std::string& link_path) { return link_path + ".writes"; }
-
-std::size_t count_in_flight_writes(std::uint32_t index) {
-  std::size_t read_count = 0;
-  std::size_t write_count = 0;
-  std::ifstream(get_sysfs_path(index) / "inflight") >> read_count >> write_count;
-  return write_count;
-}
-
-Result<void> grow_device(std::uint32_t index, const DeviceSettings& settings) {
-  std::uint64_t sector_count = 0;
-  const bool is_large_enough =
-      absl::SimpleAtoi(read_attribute(get_sysfs_path(index) / "size"), &sector_count) &&
-      sector_count * kSysfsSectorBytes >= settings.size_bytes;
-  return is_large_enough ? Result<void>() : resize_device(index, settings);
-}
-
-Result<void> check_device_unused(std::uint32_t index) {
-  std::error_code error;
-  for (const fs::path& directory : list_device_and_partitions(index)) {
-    const std::string name = directory.filename();
-    // /sys/fs also shows the mounts of other namespaces, but not those of every file system.
-    const bool is_mounted =
-        std::ranges::any_of(list_directory("/sys/fs"),
-                            [&](const fs::path& path) { return fs::exists(path / name, error); }) ||
-        is_listed_as_source("/proc/self/mounts", name) || is_listed_as_source("/proc/swaps", name);
-    if (is_mounted) {
-      return make_error(ErrorCode::kInUse, "/dev/{} is mounted; unmount it first", name);
-    }
-    if (const auto holders = list_directory(directory / "holders"); !holders.empty()) {
-      return make_error(ErrorCode::kInUse, "/dev/{} is part of /dev/{}; deactivate that first",
-                        name, holders.front().filename().string());
-    }
-  }
-  return {};
-}
-
-Result<void> flush_device(std::uint32_t index, const std::stop_token& stop_token) {
-  // No signal interrupts fsync. In a thread of the gateway, it would keep a killed gateway's lock
-  // from the successor that it waits for. The shell is a child that a timeout can kill.
-  std::vector<std::string> arguments{"sh", "-c", R"(sync "$@" & wait $!)", "sh"};
-  for (const fs::path& directory : list_device_and_partitions(index)) {
-    arguments.push_back("/dev/" + directory.filename().string());
-  }
-  const auto deadline = std::chrono::steady_clock::now() + kFlushTimeout;
-  const auto check_progress = [&]() -> Result<void> {
-    if (stop_token.stop_requested() || std::chrono::steady_clock::now() > deadline) {
-      return make_error(ErrorCode::kInUse, "{} is still writing its cached data; try again",
-                        get_device_path(index));
-    }
-    return {};
-  };
-  return run_program(std::move(arguments), check_progress)
-      .and_then([&](const ProgramOutcome& outcome) -> Result<void> {
-        if (outcome.exit_status != 0) {
-          return make_error(ErrorCode::kIoError, "cannot write the cached data of {}: {}",
-                            get_device_path(index), outcome.error_output);
-        }
-        return {};
-      });
-}
 
 }  // namespace kobalt::device

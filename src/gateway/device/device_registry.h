@@ -5,10 +5,10 @@
 #include <mutex>
 #include <optional>
 #include <set>
-#include <stop_token>
 #include <string>
 
 #include "gateway/device/nbd_driver.h"
+#include "gateway/device/sysfs.h"
 #include "gateway/exports/export_state.pb.h"
 
 namespace kobalt::device {
@@ -27,6 +27,12 @@ class DeviceRegistry {
   void remove_claim(const std::string& identifier);
   /// Whether disconnect_unclaimed_devices may have work.
   [[nodiscard]] bool needs_sweep() const { return needs_sweep_; }
+
+  /// Returns false if the gateway is stopping. Otherwise end_resize follows. See DeviceResizer.
+  [[nodiscard]] bool try_begin_resize();
+  void end_resize();
+  /// Refuses further resizes. Until it returns true, one is running, so the devices must be served.
+  [[nodiscard]] bool try_stop_resizes();
 
   [[nodiscard]] std::optional<std::uint32_t> find_device(const std::string& identifier) const;
 
@@ -50,22 +56,13 @@ class DeviceRegistry {
   std::set<std::string> unclaimed_identifiers_;
   mutable std::mutex claim_mutex_;
   std::multiset<std::string> claims_;
+  /// `claim_mutex_` also guards these two.
+  int resize_count_ = 0;
+  bool is_stopping_ = false;
   std::atomic<bool> needs_sweep_ = true;
 };
 
-std::string get_device_path(std::uint32_t index);
 /// Returns the path of the nbd::WriteLog of the device that `link_path` leads to.
 std::string get_write_log_path(const std::string& link_path);
-/// Returns how many writes the kernel has sent on any socket, without having received the reply.
-std::size_t count_in_flight_writes(std::uint32_t index);
-/// Never shrinks the device. Blocks.
-Result<void> grow_device(std::uint32_t index, const DeviceSettings& settings);
-/// Fails with kInUse if the device or one of its partitions is mounted, or is part of another
-/// device. It does not open the device, which would read its partition table.
-Result<void> check_device_unused(std::uint32_t index);
-
-/// Writes the dirty pages of the device and its partitions. Blocks until the export has served
-/// them, a timeout, or a request to stop.
-Result<void> flush_device(std::uint32_t index, const std::stop_token& stop_token);
 
 }  // namespace kobalt::device

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <limits>
 
+#include "gateway/device/device_release.h"
 #include "io/socket_stream.h"
 
 namespace kobalt::device {
@@ -16,6 +17,9 @@ namespace {
 
 constexpr Duration kReconnectDelay = std::chrono::milliseconds(50);
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
+constexpr Duration kLinkPollInterval = std::chrono::seconds(1);
+/// Nova closes an encryptor and opens it again within one reboot of its guest.
+constexpr Duration kForeignLinkPollInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -28,7 +32,9 @@ DeviceServer::DeviceServer(LinuxEventLoop& loop, ServerResources& resources, Buf
       volume_name_(state.name()),
       settings_{registry_.format_identifier(state), 0, state.has_snapshot_layer()},
       server_(loop, volume, *this, state.name(), resources.request_memory),
-      update_timer_(loop) {
+      resizer_(loop, registry_, server_.get_executor()),
+      update_timer_(loop),
+      link_timer_(loop) {
   registry_.add_claim(settings_.identifier);
   volume_.set_resize_handler(lifetime_.guard([this] { schedule_update({}); }));
 }
@@ -60,17 +66,35 @@ Result<void> DeviceServer::check_unused() const {
   return index_ ? check_device_unused(*index_) : Result<void>();
 }
 
+bool DeviceServer::has_unrecorded_client() const {
+  const std::optional<std::uint32_t> index = registry_.find_device(settings_.identifier);
+  return index && has_had_request(*index);
+}
+
 void DeviceServer::flush_host_cache(Callback<void> callback) {
-  if (!index_ || settings_.is_read_only) {
+  if (!index_) {
     callback({});
     return;
   }
+  // A detach follows, which would leave the requests of a resize unanswered.
+  resizer_.pause_growth([this, index = *index_, callback = std::move(callback)]() mutable {
+    start_flush(index, std::move(callback));
+  });
+}
+
+void DeviceServer::start_flush(std::uint32_t index, Callback<void> callback) {
   const auto result = std::make_shared<Result<void>>();
   loop_.run_in_background(
-      [result, index = *index_, stop_token = flush_stop_source_.get_token()] {
+      [result, index, stop_token = flush_stop_source_.get_token()] {
         *result = flush_device(index, stop_token);
       },
-      lifetime_.guard([this, result, callback = std::move(callback)]() mutable {
+      lifetime_.guard([this, result, index, callback = std::move(callback),
+                       failure_count = server_.get_executor().get_failed_write_count()]() mutable {
+        resizer_.resume_growth();
+        if (*result && server_.get_executor().get_failed_write_count() != failure_count) {
+          *result = make_error(ErrorCode::kIoError, "cannot write the cached data of {}",
+                               get_device_path(index));
+        }
         if (state_ != State::kServing) {
           callback(make_error(ErrorCode::kUnavailable, "the gateway is stopping"));
         } else {
@@ -100,11 +124,13 @@ void DeviceServer::stop_serving() {
 
 void DeviceServer::suspend_serving() {
   state_ = State::kSuspended;
+  resizer_.cancel_growth();
   flush_stop_source_.request_stop();
   server_.suspend_connections();
 }
 
 void DeviceServer::record_close(const proto::ClientId& /*client*/) {
+  resizer_.cancel_growth();
   schedule_update(kReconnectDelay);
 }
 
@@ -133,13 +159,9 @@ void DeviceServer::start_update() {
   loop_.run_in_background(
       [&registry = registry_, index, settings = settings_,
        kernel_socket = std::move(*socket)]() mutable {
-        // A resize may wait for the device's requests, so the socket comes first.
         if (const FileDescriptor passed = std::move(kernel_socket); passed.is_open()) {
           *index = registry.connect_device(settings, passed.get_number());
         }
-        *index = index->and_then([&](std::uint32_t value) {
-          return grow_device(value, settings).map([&] { return value; });
-        });
       },
       lifetime_.guard([this, index] {
         is_updating_ = false;
@@ -157,6 +179,7 @@ bool DeviceServer::is_connected() const {
 void DeviceServer::close_connection() {
   server_.remove_connections_if([](const nbd::Connection& /*connection*/) { return true; });
   write_recovery_.reset();
+  resizer_.cancel_growth();
 }
 
 Result<FileDescriptor> DeviceServer::open_connection() {
@@ -199,6 +222,8 @@ void DeviceServer::finish_update(const Result<std::uint32_t>& index) {
     update_timer_.start(kRetryDelay, [this] { start_update(); });
   } else if (!is_connected() || settings_.size_bytes < volume_.get_size_bytes()) {
     schedule_update(kReconnectDelay);
+  } else {
+    resizer_.request_growth(*index, settings_);
   }
   // A callback may destroy this object.
   for (Callback<void>& callback : std::exchange(readiness_callbacks_, {})) {
@@ -208,11 +233,25 @@ void DeviceServer::finish_update(const Result<std::uint32_t>& index) {
 
 Result<void> DeviceServer::publish_link(std::uint32_t index) {
   const std::string device_path = get_device_path(index);
-  if (std::error_code error; std::filesystem::read_symlink(link_path_, error) != device_path) {
-    const std::string temporary_path = link_path_ + ".new";
-    ::unlink(temporary_path.c_str());
-    if (::symlink(device_path.c_str(), temporary_path.c_str()) != 0 ||
-        ::rename(temporary_path.c_str(), link_path_.c_str()) != 0) {
+  std::error_code error;
+  const std::string target = std::filesystem::read_symlink(link_path_, error);
+  const bool is_missing = error == std::errc::no_such_file_or_directory;
+  // os-brick points the link at dm-crypt, and leaves it dangling when it has closed that.
+  const bool is_foreign =
+      !target.starts_with("/dev/nbd") && std::filesystem::is_block_file(link_path_, error);
+  link_timer_.start(is_foreign ? kForeignLinkPollInterval : kLinkPollInterval, [this] {
+    if (state_ == State::kServing && index_) {
+      std::ignore = publish_link(*index_);
+    }
+  });
+  if (target != device_path && !is_foreign) {
+    // `ln --force` may be about to create a missing link, which a rename would replace.
+    const std::string new_path = is_missing ? link_path_ : link_path_ + ".new";
+    if (!is_missing) {
+      ::unlink(new_path.c_str());
+    }
+    if (::symlink(device_path.c_str(), new_path.c_str()) != 0 ||
+        (!is_missing && ::rename(new_path.c_str(), link_path_.c_str()) != 0)) {
       return make_system_error(ErrorCode::kIoError, "cannot create " + link_path_);
     }
     spdlog::info("volume {}: {} is {}", volume_name_, link_path_, device_path);

@@ -4,6 +4,7 @@
 #include <stop_token>
 
 #include "base/lifetime.h"
+#include "gateway/device/device_resizer.h"
 #include "gateway/device/write_recovery.h"
 #include "gateway/host/server_resources.h"
 #include "gateway/nbd/nbd_server.h"
@@ -30,6 +31,7 @@ class DeviceServer final : public ExportServer, private ClientGate {
   }
   void wait_until_ready(Callback<void> callback) override;
   [[nodiscard]] Result<void> check_unused() const override;
+  [[nodiscard]] bool has_unrecorded_client() const override;
   void flush_host_cache(Callback<void> callback) override;
   void stop_serving() override;
   void suspend_serving() override;
@@ -42,13 +44,16 @@ class DeviceServer final : public ExportServer, private ClientGate {
   void release_client(const proto::ClientId& client) override { record_close(client); }
   void record_close(const proto::ClientId& client) override;
 
-  /// Gives the device a socket if it has none, and the volume's size.
+  void start_flush(std::uint32_t index, Callback<void> callback);
+  /// Gives the device a socket if it has none, and requests the volume's size.
   void start_update();
   [[nodiscard]] bool is_connected() const;
   void close_connection();
   /// Serves one end of a new socket pair, and returns the other.
   Result<FileDescriptor> open_connection();
   void finish_update(const Result<std::uint32_t>& index);
+  /// Keeps a link that another program has pointed at a device on top of this one, and repeats
+  /// until stop_serving.
   Result<void> publish_link(std::uint32_t index);
   void schedule_update(Duration delay);
   void check_invariants() const;
@@ -62,7 +67,7 @@ class DeviceServer final : public ExportServer, private ClientGate {
   DeviceSettings settings_;
   std::string link_path_;
   State state_ = State::kServing;
-  /// Set while the link leads to the device.
+  /// Set while the link leads to the device, or to one on top of it.
   std::optional<std::uint32_t> index_;
   bool is_updating_ = false;
   bool has_update_failed_ = false;
@@ -72,7 +77,9 @@ class DeviceServer final : public ExportServer, private ClientGate {
   /// Belongs to the connection, which it outlives.
   std::unique_ptr<WriteRecovery> write_recovery_;
   nbd::Server server_;
+  DeviceResizer resizer_;
   Timer update_timer_;
+  Timer link_timer_;
   Lifetime lifetime_;
 };
 

@@ -9,8 +9,11 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
+#include <fstream>
 #include <string_view>
 
 #include "gateway/nbd/nbd_protocol.h"
@@ -23,6 +26,7 @@ constexpr std::uint64_t kLogicalBlockBytes = 512;
 /// After this long without a socket, the kernel would fail the device's requests.
 constexpr std::uint64_t kReconnectTimeoutSeconds = 365ULL * 24 * 3600;
 constexpr std::size_t kMaxReplyBytes = 8192;
+constexpr std::uint32_t kMinorNumberCount = 1U << 20;
 
 template <typename Value>
 std::string encode_value(const Value& value) {
@@ -139,11 +143,24 @@ Result<void> check_nbd_driver() {
                       "--protocol device needs a gateway with CAP_SYS_ADMIN; see "
                       "docs/integrate/kernel-device.md");
   }
+  if (count_supported_indexes() == 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "--protocol device needs the NBD driver with max_part=63 or less");
+  }
   return {};
 }
 
+std::uint32_t count_supported_indexes() {
+  std::uint32_t max_partition_count = 0;
+  std::ifstream("/sys/module/nbd/parameters/max_part") >> max_partition_count;
+  const std::uint32_t end_index = kMinorNumberCount >> std::bit_width(max_partition_count);
+  return std::max(end_index, kFirstIndex) - kFirstIndex;
+}
+
 void avoid_reclaim_deadlock() {
-  if (check_nbd_driver() && ::prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL) != 0) {
+  // The driver may be loaded later.
+  if (has_admin_capability() && ::prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL) != 0 &&
+      check_nbd_driver()) {
     spdlog::warn("without CAP_SYS_RESOURCE, a kernel device can deadlock when memory runs out");
   }
 }

@@ -59,7 +59,9 @@ class Export final : private ClientGate {
   [[nodiscard]] Volume& get_volume() const { return *volume_; }
   [[nodiscard]] const proto::LocalExport& get_state() const { return state_; }
   [[nodiscard]] bool is_provisional() const { return is_provisional_; }
-  [[nodiscard]] bool is_unclaimed() const { return state_.is_unclaimed(); }
+  [[nodiscard]] bool is_unclaimed() const {
+    return state_.is_unclaimed() && !server_->has_unrecorded_client();
+  }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   [[nodiscard]] bool is_serving() const { return !is_stopped_ && !volume_->is_fenced(); }
   [[nodiscard]] proto::ExportInfo describe_export() const;

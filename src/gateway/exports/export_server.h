@@ -44,8 +44,11 @@ class ExportServer {
   virtual void wait_until_ready(Callback<void> callback) { callback({}); }
   /// Fails with kInUse if stop_serving would lose data that this machine's kernel has cached.
   [[nodiscard]] virtual Result<void> check_unused() const { return {}; }
+  /// Whether a client that ClientGate does not know has used the export.
+  [[nodiscard]] virtual bool has_unrecorded_client() const { return false; }
   /// Completes when the volume has the writes that this machine's kernel has cached for the
-  /// clients. May read from the volume. `callback` may destroy the server.
+  /// clients, and may fail like check_unused. May read from the volume. `callback` may destroy the
+  /// server.
   virtual void flush_host_cache(Callback<void> callback) { callback({}); }
 
   /// Closes the listeners and the connections. Requests that are running on the volume continue.

@@ -70,6 +70,7 @@ class Server final : private ConnectionOwner {
   void suspend_connections();
 
   [[nodiscard]] const std::list<Connection>& get_connections() const { return connections_; }
+  [[nodiscard]] const Executor& get_executor() const { return executor_; }
 
  private:
   [[nodiscard]] bool admit_connection(const Connection& connection) override;
