@@ -466,7 +466,12 @@ void add_snapshot_routes(RequestRouter& router) {
 }
 
 void add_sharing_routes(RequestRouter& router) {
-  route_record_update(router, kJoinVolume, join_volume);
+  router.route_update(kJoinVolume, Scope::kRecords,
+                      [](Leader& leader, ChangeDraft& draft, const proto::SharingRequest& request) {
+                        return check_join_fenced(leader, draft, request).and_then([&] {
+                          return join_volume(draft, request);
+                        });
+                      });
   route_record_update(router, kLeaveVolume, leave_volume);
   router.route_request(kWatchVolume, [](Leader& leader, auto known, Responder responder) {
     RequestRouter::submit_request(

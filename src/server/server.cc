@@ -39,8 +39,10 @@ Server::Server(const RpcContext& context, ServerOptions options)
                      }
                    }),
       exit_timer_(context.loop) {
-  view_.call_at_each_upgrade(
-      [this](ClusterVersion version) { monitors_.ignore_outdated_monitors(version); });
+  // A simulated earlier release decodes a peer's later version, which no connection negotiates.
+  view_.call_at_each_upgrade([this](ClusterVersion version) {
+    monitors_.ignore_outdated_monitors(std::min(version, context_.version));
+  });
 }
 
 void Server::start_server(Callback<void> exit_callback) {

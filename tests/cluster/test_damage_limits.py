@@ -2,12 +2,14 @@
 
 import random
 
+import nbd
+import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, TIMEOUT_SECONDS, wait_until
 from disk_faults import flip_bits
 from verified_load import OLD_BLOCK, connect_nbd, is_completed, start_write, write_range
 
-# A server used to track this many damaged chunks.
-LOST_CHUNK_COUNT = 4096
+# Release 0.3.0 tracked 4096 damaged chunks.
+LOST_CHUNK_COUNT = 4200
 
 
 def test_chunks_without_a_good_copy_delay_the_repair_of_no_other(start_cluster):
@@ -21,12 +23,18 @@ def test_chunks_without_a_good_copy_delay_the_repair_of_no_other(start_cluster):
     cluster.wait_until_healthy()
     for name in cluster.get_names("server"):
         flip_bits(cluster.get_disk_paths(name), lambda _, block: block == OLD_BLOCK)
-    (path,) = cluster.get_disk_paths("server-1")
-    assert flip_bits([path], lambda _, block: block == repairable_block) == 1
+    for cookie in [handle.aio_pread(bytearray(BLOCK_BYTES), offset) for offset in offsets]:
+        with pytest.raises(nbd.Error):
+            is_completed(handle, cookie, TIMEOUT_SECONDS)
 
-    cluster.run_kobalt("scrub")
+    # The read finds the damage on both running servers.
+    cluster.stop_processes("server-3")
+    paths = [*cluster.get_disk_paths("server-1"), *cluster.get_disk_paths("server-2")]
+    assert flip_bits(paths, lambda _, block: block == repairable_block) == len(paths)
+    cookie = handle.aio_pread(bytearray(BLOCK_BYTES), offsets.stop)
+    assert not is_completed(handle, cookie, 1)
+    cluster.start_processes("server-3")
     wait_until(
-        lambda: repairable_block in path.read_bytes(),
-        "server-1 has repaired the last chunk",
-        timeout_seconds=4 * TIMEOUT_SECONDS,
+        lambda: all(repairable_block in path.read_bytes() for path in paths),
+        "both servers have repaired the last chunk",
     )

@@ -32,7 +32,7 @@ def check_command_waits(command):
         command.wait(2 * STALL_SECONDS)
 
 
-@pytest.mark.parametrize("attach_options", [()])
+@pytest.mark.parametrize("attach_options", [(), ("--migrate",)])
 def test_detach_and_next_attach_wait_for_a_fenced_quorum(cluster, attach_options):
     handle, names = pause_holder_with_two_replicas(cluster)
     with cluster.start_kobalt(*FORCED_DETACH) as detach:

@@ -60,6 +60,46 @@ void alter_blocks_within_checksum(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// One volume has more outvoted blocks than a server lists. The other's snapshot is marked too.
+void alter_more_blocks_than_findings(Scheduler& scheduler) {
+  Parameters parameters = generate_paged_parameters(scheduler);
+  parameters.server.keeps_first_disk_format = true;
+  parameters.workload.region_blocks = 512;
+  Simulation simulation(scheduler, parameters);
+  parameters.workload.region_blocks = 2;
+  for (int index = 0; index < 4; ++index) {
+    simulation.workload.create_volume(parameters.workload);
+  }
+  OperatorNode& operator_node = simulation.cluster.get_operator();
+  for (Workload::VolumeSlot& slot : simulation.workload.get_volumes()) {
+    simulation.workload.cover_volume(slot, OperationKind::kWrite);
+    GuestOperation write = slot.volume.cover_regions(OperationKind::kWrite).front();
+    write.common_value.reset();
+    slot.current_guest.lock()->enqueue_operation(write);
+    simulation.workload.wait_until_idle();
+    simulation.workload.detach_volume(slot);
+    proto::SnapshotRequest request;
+    request.set_name(slot.volume.get_name() + "@first");
+    operator_node.execute_request(kCreateSnapshot, request);
+  }
+  scheduler.run_for(1s);
+  ServerNode& altered = *shuffle_replicas(simulation).front();
+  altered.crash_process();
+  alter_guest_data(altered.get_disks().front());
+  simulation.cluster.remove_faults();
+  scheduler.run_for(3s);
+  simulation.cluster.wait_until_healthy();
+  simulation.cluster.run_scrub();
+  scheduler.run_for(3s);
+  for (const Workload::VolumeSlot& slot : simulation.workload.get_volumes()) {
+    proto::GetVolumeRequest request;
+    request.set_name(slot.volume.get_name());
+    require_condition(
+        operator_node.execute_request(kListSnapshots, request).snapshots(0).is_altered(),
+        "each snapshot with an outvoted block is marked as altered");
+  }
+}
+
 /// One intact member whose entries complete the digest is enough for both.
 void lose_index_pages_on_two_servers(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_paged_parameters(scheduler));
@@ -268,6 +308,7 @@ void compare_folded_and_incomplete_copies(Scheduler& scheduler) {
 
 std::vector<Scenario> list_damage_scenarios() {
   return {{"alter_blocks_within_checksum", alter_blocks_within_checksum},
+          {"alter_more_blocks_than_findings", alter_more_blocks_than_findings},
           {"lose_index_pages_on_two_servers", lose_index_pages_on_two_servers},
           {"lose_index_pages_of_last_holder", lose_index_pages_of_last_holder},
           {"lose_index_pages_of_pending_write", lose_index_pages_of_pending_write},

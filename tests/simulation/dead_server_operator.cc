@@ -67,7 +67,11 @@ void DeadServerOperator::give_up_failed_disks(const proto::ClusterStatus& status
           if (disk.report().condition() == proto::DISK_FAILED &&
               is_awaited(status, fmt::format("disk {:016x}", disk.report().disk_id()))) {
             spdlog::info("the operator gives up disk {:016x}", disk.report().disk_id());
-            removed_disks_.try_emplace({disk.server_id(), disk.report().path()});
+            // The listed path of a disk that the server has not seen is a guess.
+            for (std::size_t index = 0; index < simulation_.environment.parameters.disk_count;
+                 ++index) {
+              removed_disks_.try_emplace({disk.server_id(), ServerNode::get_disk_path(index)});
+            }
             proto::SetDiskGoalRequest request;
             request.set_disk_id(disk.report().disk_id());
             request.set_goal(proto::DISK_GOAL_REMOVE);
@@ -81,7 +85,8 @@ void DeadServerOperator::give_up_failed_disks(const proto::ClusterStatus& status
 
 void DeadServerOperator::add_removed_disks(const proto::ListDisksReply& listing) {
   for (const proto::ListedDisk& disk : listing.disks()) {
-    if (disk.report().condition() == proto::DISK_UP) {
+    // A disk that returns after it was given up is drained, and leaves only then.
+    if (disk.state() == proto::DISK_STATE_UP) {
       removed_disks_.erase({disk.server_id(), disk.report().path()});
     }
   }

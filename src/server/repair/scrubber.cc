@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/block_table.h"
+#include "base/mutation.h"
 #include "server/store_query.h"
 
 namespace kobalt {
@@ -47,6 +48,9 @@ proto::ScrubReport Scrubber::build_report() const {
     for (const auto& [volume_id, block_count] : counts) {
       (*report.mutable_altered_block_counts())[volume_id] += block_count;
     }
+  }
+  if (is_mutated("r11_omit_altered_counts")) {
+    report.clear_altered_block_counts();
   }
   return report;
 }
