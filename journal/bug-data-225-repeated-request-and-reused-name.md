@@ -9,6 +9,8 @@
   - A request resolves each name once. The session then sends those ids with every step, also to the gateway. Before, a repetition compared the
     recorded ids and then acted by name.
   - A backup's request records its targets like the others.
+- **First attempt.** A second independent test gave a name to an older volume in the batch that released it. Records apply in the order of their ids, so the release
+  was not recorded (`NameReuseTest`).
 - **Rejected.**
   - The check of destructive requests would refuse an attach after any other command on the volume, such as a backup's snapshot.
   - A field in each record would be exact, but protects only after the finalization. The leader instead takes the lower of the volume's last command

@@ -56,27 +56,37 @@ Result<bool> is_name_reused(const ApiCall& call, std::uint64_t known_sequence) {
   return list.map([&](const auto& found) { return found.name_sequence() > known_sequence; });
 }
 
-/// Runs a change. The sequence of its response covers no command that followed an earlier copy's
-/// effect, and no later volume of the name that a destructive call with `known_sequence` selects.
+Result<std::uint64_t> fetch_current_sequence(const ApiCall& call) {
+  return call.session.call_monitor(kGetSequence, {}, kSequenceTimeout)
+      .map(&proto::StateSequence::sequence);
+}
+
+/// The sequence of the response covers no command that followed an earlier copy's effect.
 Result<HttpResponse> run_change(const ApiCall& call,
-                                absl::FunctionRef<Result<HttpResponse>()> operation,
-                                std::optional<std::uint64_t> known_sequence = std::nullopt) {
-  const Result<std::optional<std::uint64_t>> outcome_sequence = fetch_outcome_sequence(call);
-  if (!outcome_sequence) {
-    return forward_error(outcome_sequence);
-  }
-  return operation().map([&](HttpResponse response) {
-    Result<std::uint64_t> sequence = outcome_sequence->value_or(0);
-    if (!*outcome_sequence) {
-      sequence = call.session.call_monitor(kGetSequence, {}, kSequenceTimeout)
-                     .map(&proto::StateSequence::sequence);
-    }
-    if (sequence && known_sequence) {
-      sequence = is_name_reused(call, *known_sequence).map([&](bool is_reused) {
-        return is_reused ? *known_sequence : *sequence;
+                                absl::FunctionRef<Result<HttpResponse>()> operation) {
+  return fetch_outcome_sequence(call).and_then([&](std::optional<std::uint64_t> outcome_sequence) {
+    return operation().map([&](HttpResponse response) {
+      return add_sequence(std::move(response),
+                          outcome_sequence ? *outcome_sequence : fetch_current_sequence(call));
+    });
+  });
+}
+
+/// Like run_change, for a destructive call. A repetition also succeeds if another command has
+/// overtaken it, so its response has `known_sequence`. So has one whose name has been reused.
+Result<HttpResponse> run_checked_change(const ApiCall& call, std::uint64_t known_sequence,
+                                        absl::FunctionRef<Result<HttpResponse>()> operation) {
+  const auto fetch_sequence = [&] {
+    return fetch_current_sequence(call).and_then([&](std::uint64_t current_sequence) {
+      return is_name_reused(call, known_sequence).map([&](bool is_reused) {
+        return is_reused ? known_sequence : current_sequence;
       });
-    }
-    return add_sequence(std::move(response), sequence);
+    });
+  };
+  return has_recorded_progress(call).and_then([&](bool is_repetition) {
+    return operation().map([&](HttpResponse response) {
+      return add_sequence(std::move(response), is_repetition ? known_sequence : fetch_sequence());
+    });
   });
 }
 
@@ -150,8 +160,9 @@ HttpResponse run_destructive_change(const ApiCall& call, std::uint64_t known_seq
                                 "the name '{}' may have been reused after known_sequence={}",
                                 call.get_string("name"), known_sequence);
             }
-            return track_conflict(call, known_sequence,
-                                  [&] { return run_change(call, operation, known_sequence); });
+            return track_conflict(call, known_sequence, [&] {
+              return run_checked_change(call, known_sequence, operation);
+            });
           });
   if (get_error_code(result) == ErrorCode::kConflict) {
     return make_error_response(result.error(), HttpStatus::precondition_failed);

@@ -200,6 +200,16 @@ void handle_attach(Leader& leader, proto::AttachVolumeRequest request, Responder
     responder.send_error(related.error());
     return;
   }
+  const ClusterVersion client_version = responder.get_caller().version;
+  if (const Result<void> readable =
+          check_map_readable(leader.get_state().get_map(), client_version);
+      !readable) {
+    responder.send_error(readable.error());
+    return;
+  }
+  if (request.snapshot_id() != 0) {
+    leader.get_releases().record_snapshot_reader(request.volume_id(), client_version);
+  }
   // A snapshot's ids never denote anything else, so their lookup needs no commit quorum.
   const bool is_lookup = request.volume_id() != 0 && request.snapshot_id() != 0 &&
                          leader.get_pipeline().is_established();

@@ -59,6 +59,20 @@ def test_repetition_returns_no_sequence_of_a_later_volume(cluster, api):
     assert api.run_refused("DELETE", "/v1/volumes/disk", None, headers) == (412, "conflict")
 
 
+def test_overtaken_detach_returns_no_sequence_of_a_later_guest(cluster, api):
+    cluster.attach_volume("disk")
+    cluster.run_kobalt("snapshot", "create", "disk@1")
+    cluster.kill_processes("gateway-1")
+    assert send_with_key(api, DETACH_PATH).status == 503
+    cluster.run_kobalt("volume", "detach", "disk", "--force")
+    cluster.attach_volume("disk", "--gateway", "gateway-2")
+    cluster.run_kobalt("volume", "detach", "disk", "--gateway", "gateway-2")
+    for _ in range(2):
+        headers = {SEQUENCE_HEADER: send_with_key(api, DETACH_PATH).headers[SEQUENCE_HEADER]}
+        path = "/v1/volumes/disk/snapshots/1/rollback"
+        assert api.run_refused("POST", path, None, headers) == (412, "conflict")
+
+
 def test_refused_forced_attach_stays_refused(cluster, api):
     handle = connect_nbd(cluster.attach_volume("disk"))
     cluster.kill_processes("gateway-2")

@@ -53,6 +53,32 @@ def test_holder_prevents_accepting_a_loss(upgraded_cluster, previous):  # noqa: 
         assert REFUSAL in cluster.run_refused(*command)
 
 
+def test_reader_of_a_snapshot_prevents_forced_finalization(upgraded_cluster, previous):  # noqa: F811
+    cluster = upgraded_cluster
+    with attach_to_previous_gateway(cluster, previous):
+        cluster.run_kobalt("snapshot", "create", "disk@1")
+        run_as(previous, cluster, "volume", "attach", "disk@1")
+        run_as(previous, cluster, "volume", "detach", "disk")
+        wait_until(
+            lambda: (
+                "holder of a snapshot of disk"
+                in cluster.get_status()["upgrade"]["outdated_processes"]
+            ),
+            "the reader has looked its snapshot up",
+        )
+        assert "release 0.2.0" in cluster.run_refused("cluster", "finalize-upgrade", "--force")
+
+
+def test_attach_after_an_accepted_loss_names_the_release(upgraded_cluster, previous):  # noqa: F811
+    cluster = upgraded_cluster
+    cluster.create_volume("disk", MIB)
+    cluster.kill_processes("server-1", "server-3")
+    wait_until(lambda: cluster.get_status()["up_server_count"] == 2, "two servers are down")
+    cluster.accept_loss()
+    export = ("volume", "export", "disk", cluster.directory / "disk.raw")
+    assert "release 0.2.0" in get_error(run_as(previous, cluster, *export, check=False))
+
+
 def test_finalized_cluster_refuses_gateway_and_command_line(start_cluster, previous, tmp_path):  # noqa: F811
     cluster = start_cluster(servers=3, disks=1, monitors=1)
     cluster.create_volume("disk", MIB)

@@ -307,12 +307,14 @@ void ClusterState::apply_volume(proto::VolumeRecord volume) {
   catalog_totals_.record_bytes -= encoded.size();
   count_volume(stored, -1);
   index_volume(stored, false);
-  // Another volume of the same change may have taken the name already.
   if (const auto entry = volume_ids_.find(stored.name());
-      (volume.name() != stored.name() || volume.has_trash()) && entry != volume_ids_.end() &&
-      entry->second == volume_id) {
+      (volume.name() != stored.name() || volume.has_trash()) && !stored.has_trash() &&
+      entry != volume_ids_.end()) {
     release_name(stored.name());
-    volume_ids_.erase(entry);
+    // Another volume of the same change may have taken the name already.
+    if (entry->second == volume_id) {
+      volume_ids_.erase(entry);
+    }
   }
   if (volume.is_deleted()) {
     commands_.add_command(volume.delete_token(), sequence_);

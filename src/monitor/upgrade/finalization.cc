@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/mutation.h"
 
@@ -29,6 +31,16 @@ Result<void> check_client_version(ClusterVersion cluster_version, ClusterVersion
     return make_error(ErrorCode::kFailedPrecondition,
                       "the cluster's upgrade is finalized, and this program runs release 0.2.0; "
                       "install the current release");
+  }
+  return {};
+}
+
+Result<void> check_map_readable(const ClusterMap& map, ClusterVersion client_version) {
+  if (client_version < kMinFinalizedClientVersion &&
+      std::ranges::any_of(map.rows, &PartitionRow::forced_epoch)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a loss was accepted, and release 0.2.0 cannot read the cluster map after "
+                      "that; install the current release");
   }
   return {};
 }

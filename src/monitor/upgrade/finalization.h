@@ -21,4 +21,7 @@ Result<void> check_registering_version(const ChangeDraft& draft);
 /// serves a program of `client_version`.
 Result<void> check_client_version(ClusterVersion cluster_version, ClusterVersion client_version);
 
+/// Fails in the same way if a program of `client_version` cannot decode `map`.
+Result<void> check_map_readable(const ClusterMap& map, ClusterVersion client_version);
+
 }  // namespace kobalt

@@ -66,6 +66,12 @@ absl::btree_set<std::string> ReleaseTracker::list_unsupported_holders() const {
       names.insert(volume->holder());
     }
   }
+  for (const auto& [volume_id, lookup_time] : unsupported_reader_times_) {
+    const proto::VolumeRecord* volume = find_value(state_.get_volumes(), volume_id);
+    if (lookup_time > min_time && volume != nullptr) {
+      names.insert(fmt::format("of a snapshot of {}", volume->name()));
+    }
+  }
   for (const auto& [name, poll] : gateways_) {
     if (poll.version < kMinFinalizedClientVersion && poll.running_time > min_time &&
         state_.get_catalog_totals().gateway_volume_counts.contains(name)) {

@@ -32,6 +32,12 @@ class ReleaseTracker {
   }
   /// Called for each renewal of a lease, which is the only sign of a `libkobalt` holder.
   void record_holder(const proto::RenewLeasesRequest& request, ClusterVersion version);
+  /// Called for each attach of a snapshot, which its reader repeats every few seconds.
+  void record_snapshot_reader(VolumeId volume_id, ClusterVersion version) {
+    if (version < kMinFinalizedClientVersion && state_.get_volumes().contains(volume_id)) {
+      unsupported_reader_times_[volume_id] = servers_.get_running_time();
+    }
+  }
   /// Forgets the monitors for which `is_removed` returns true.
   void forget_monitors(absl::FunctionRef<bool(const std::string&)> is_removed) {
     absl::erase_if(monitors_, [&](const auto& entry) { return is_removed(entry.first); });
@@ -78,6 +84,8 @@ class ReleaseTracker {
   absl::btree_map<std::string, GatewayPoll> gateways_;
   /// When a client below kMinFinalizedClientVersion last renewed each volume's lease.
   absl::flat_hash_map<VolumeId, Duration> unsupported_renewal_times_;
+  /// When such a client last looked up a snapshot of each volume.
+  absl::flat_hash_map<VolumeId, Duration> unsupported_reader_times_;
   /// A reading of the ServerTracker's running time.
   Duration finalization_time_;
 };
