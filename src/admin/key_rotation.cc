@@ -101,16 +101,57 @@ Result<void> stage_credentials(Session& session, const Authority& authority,
   return session.call_monitor(kStageCredentials, request).map(kIgnoreReply);
 }
 
+bool has_key_version(const proto::MachineList& list, const std::string& name, KeyVersion version) {
+  return std::ranges::any_of(list.machines(), [&](const proto::MachineInfo& machine) {
+    return machine.report().name() == name && machine.report().newest_key_version() >= version;
+  });
+}
+
+/// A server or a monitor that is cut off from the leader still runs. A new leader has no report
+/// of it.
+Result<void> check_silent_daemons(Session& session, const proto::MachineList& list,
+                                  KeyVersion newest_version) {
+  const auto refuse = [](const std::string& name) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "retiring would lock out {}, which is silent; run `kobalt credential "
+                      "distribute` when it is back, remove it, or pass --force",
+                      name);
+  };
+  // Monitors are counted, because the configuration may spell an address differently.
+  std::set<std::string> monitor_names;
+  for (const proto::MachineInfo& machine : list.machines()) {
+    if (machine.report().name().starts_with("monitor ") &&
+        machine.report().newest_key_version() >= newest_version) {
+      monitor_names.insert(machine.report().name());
+    }
+  }
+  const std::vector<std::string>& addresses = session.get_config().monitor_addresses;
+  for (const std::string& address : addresses) {
+    if (monitor_names.size() < addresses.size() && !monitor_names.contains("monitor " + address)) {
+      return refuse("monitor " + address);
+    }
+  }
+  return session.call_monitor(kListServers, {})
+      .and_then([&](const proto::ListServersReply& reply) -> Result<void> {
+        for (const proto::ServerStatus& server : reply.servers()) {
+          // A replaced server keeps its partitions until they can be rebuilt.
+          if (const std::string name = fmt::format("server {}", server.server_id());
+              (!server.is_replaced() || server.partition_count() > 0) &&
+              !has_key_version(list, name, newest_version)) {
+            return refuse(name);
+          }
+        }
+        return {};
+      });
+}
+
 /// A gateway that is silent may still serve guests. A new leader has no report of it.
 Result<void> check_silent_gateways(const proto::MachineList& list, KeyVersion newest_version,
                                    const proto::GatewayList& gateways) {
   for (const proto::GatewayInfo& gateway : gateways.gateways()) {
-    const auto has_new_key = [&](const proto::MachineInfo& machine) {
-      return machine.report().name() == "gateway " + gateway.name() &&
-             machine.report().newest_key_version() >= newest_version;
-    };
     const std::uint32_t attached_count = gateway.volume_count() + gateway.snapshot_count();
-    if (!gateway.is_up() && attached_count > 0 && select_machines(list, has_new_key).empty()) {
+    if (!gateway.is_up() && attached_count > 0 &&
+        !has_key_version(list, "gateway " + gateway.name(), newest_version)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "retiring would lock out gateway {}, which is silent and holds {} "
                         "volume(s) or snapshot(s); run `kobalt "
@@ -134,6 +175,9 @@ Result<void> check_retirement(Session& session, KeyVersion newest_version) {
                       "retiring would lock out {}; run `kobalt credential distribute` first, or "
                       "pass --force after a leak",
                       *running);
+  }
+  if (const Result<void> checked = check_silent_daemons(session, *list, newest_version); !checked) {
+    return forward_error(checked);
   }
   if (const PendingWork down = describe_machines(select_lacking(*list, newest_version, false))) {
     session.get_front_end().show_warning(
