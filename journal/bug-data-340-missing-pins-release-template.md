@@ -8,7 +8,6 @@ Found by a model, while it read the other uses of a missing directory for [DATA-
 
 **Fix.** A complete backup always has its pin. If that is missing, its deletion does not release the template.
 
-**What remains.** If the target loses only the pins of other backups, the template is still released. Finding its users without pins would mean reading every `.begin` of
-the target. `verify` names a missing pin, and the volume's next job finds the damage. A template whose last pin was lost is never freed.
+**Cost.** A template whose last pin was lost is never freed. The loss of another backup's pin alone is [DATA-341](bug-data-341-lost-pin-releases-template.md).
 
 **Test.** `test_deletion_keeps_a_template_whose_pins_are_missing`.
