@@ -120,7 +120,16 @@ Result<proto::AcceptLossReply> send_loss_requests(Session& session,
   request.set_is_dry_run(false);
   request.set_outage_token(dry_run->outage_token());
   *request.mutable_partition_ids() = dry_run->partition_ids();
-  return session.call_monitor(kAcceptLoss, request);
+  // The leader marks many snapshots in steps, and answers each but the last with kUnavailable.
+  constexpr std::uint32_t kSnapshotsPerRetry = 5000;
+  constexpr std::uint32_t kMaxRetryCount = 20;
+  Result<proto::AcceptLossReply> reply = session.call_monitor(kAcceptLoss, request);
+  for (std::uint32_t retry_count =
+           std::min(dry_run->altered_snapshot_count() / kSnapshotsPerRetry, kMaxRetryCount);
+       retry_count > 0 && !reply && is_transient_error(reply.error()); --retry_count) {
+    reply = session.call_monitor(kAcceptLoss, request);
+  }
+  return reply;
 }
 
 Result<proto::AcceptLossReply> send_when_quiescent(Session& session,

@@ -54,9 +54,18 @@ Result<proto::RecoverClusterReply> recover_cluster(Session& session,
 }
 
 Result<std::uint64_t> accept_volumes(Session& session, const std::string& name) {
-  return session
-      .call_monitor(kAcceptVolumes, session.make_request<proto::AcceptVolumesRequest>(name))
-      .map(&proto::AcceptVolumesReply::accepted_count);
+  // The leader accepts a large catalog in steps.
+  for (std::uint64_t total_count = 0;;) {
+    const Result<proto::AcceptVolumesReply> reply = session.call_monitor(
+        kAcceptVolumes, session.make_request<proto::AcceptVolumesRequest>(name));
+    if (!reply) {
+      return forward_error(reply);
+    }
+    total_count += reply->accepted_count();
+    if (!name.empty() || reply->accepted_count() == 0) {
+      return total_count;
+    }
+  }
 }
 
 Result<proto::RecoverClusterReply> preview_quorum_override(Session& session) {

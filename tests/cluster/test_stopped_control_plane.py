@@ -10,7 +10,14 @@ import nbd
 import pytest
 from backup_support import SMALL_CLUSTER, BackupTarget
 from dev_cluster import BIN_DIRECTORY, GIB, MIB, REPOSITORY_DIRECTORY, TIMEOUT_SECONDS, wait_until
-from test_large_catalog import ROLLBACK_COUNT, VOLUME_NAME, create_large_catalog
+from test_large_catalog import (
+    BATCH_SIZE,
+    METHOD_CREATE_SNAPSHOT,
+    ROLLBACK_COUNT,
+    VOLUME_NAME,
+    create_large_catalog,
+    run_commands,
+)
 from transfer_support import check_contents, import_contents, open_volume
 from wire_client import SUCCESS, WireClient, encode_message, encode_request, read_credential
 
@@ -161,3 +168,20 @@ def test_catalog_stops_growing_before_it_blocks_a_deletion(start_cluster):
         lambda: create_empty_volumes(cluster, volume_count + 100, 1) == {SUCCESS},
         "a volume can be created again",
     )
+
+
+def test_accepted_loss_marks_the_snapshots_of_a_large_catalog(start_cluster):
+    cluster = start_cluster(servers=5, disks=1, partitions=1)
+    clone_names = create_large_catalog(cluster)[:4000]
+    for start in range(0, len(clone_names), BATCH_SIZE):
+        requests = [
+            {1: f"{name}@a", 5: 1 << 62} for name in clone_names[start : start + BATCH_SIZE]
+        ]
+        # Field 2 is request_token, a fixed64.
+        messages = [encode_message(fields) + b"\x11" + random.randbytes(8) for fields in requests]
+        run_commands(cluster, [encode_request(METHOD_CREATE_SNAPSHOT, text) for text in messages])
+    cluster.kill_processes(*cluster.locate_replicas(0, VOLUME_NAME)[:2])
+    wait_until(lambda: cluster.get_status()["partitions"]["stalled"], "the partition is stalled")
+    cluster.accept_loss()
+    for name in clone_names[::200]:
+        assert cluster.query_json("snapshot", "list", name)[0]["is_altered"]

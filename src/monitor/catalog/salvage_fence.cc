@@ -10,6 +10,7 @@
 #include "monitor/catalog/attachments.h"
 #include "monitor/catalog/sharing.h"
 #include "monitor/catalog/volume_record.h"
+#include "monitor/state/change_series.h"
 
 namespace kobalt {
 namespace {
@@ -93,6 +94,9 @@ std::uint32_t mark_altered_snapshots(ChangeDraft& draft, std::span<const Partiti
     }
     if (marked) {
       draft.put_volume(std::move(*marked));
+    }
+    if (!is_dry_run && is_draft_full(draft)) {
+      break;
     }
   }
   return altered_count;

@@ -10,7 +10,7 @@
 namespace kobalt {
 
 /// Returns the number of snapshots that may have a chunk in `partition_ids`, and marks them as
-/// altered unless `is_dry_run`.
+/// altered unless `is_dry_run`. The marking stops early if is_draft_full() becomes true.
 std::uint32_t mark_altered_snapshots(ChangeDraft& draft, std::span<const PartitionId> partition_ids,
                                      bool is_dry_run);
 

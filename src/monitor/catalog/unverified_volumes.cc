@@ -11,6 +11,7 @@
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_deletion.h"
 #include "monitor/catalog/volume_record.h"
+#include "monitor/state/change_series.h"
 #include "protocol/messages/import_methods.h"
 #include "protocol/messages/layer_codec.h"
 
@@ -197,17 +198,25 @@ Result<proto::AcceptVolumesReply> accept_volumes(ChangeDraft& draft,
       return forward_error(validity);
     }
   }
+  // Without a name, origins come first, and the sender continues with another command.
+  std::size_t accepted_count = 0;
   for (const VolumeId volume_id : *volume_ids) {
+    if (request.name().empty() && accepted_count > 0 && is_draft_full(draft)) {
+      break;
+    }
     accept_volume(draft, *draft.find_volume(volume_id));
+    ++accepted_count;
   }
   if (proto::LostChanges lost = draft.get_lost_changes();
-      request.name().empty() && !lost.ranges().empty() &&
+      request.name().empty() && accepted_count == volume_ids->size() && !lost.ranges().empty() &&
       request.known_sequence() >= lost.ranges().rbegin()->recovery_sequence()) {
     lost.set_is_accepted(true);
     draft.set_lost_changes(lost);
   }
-  draft.add_command(request.request_token());
-  reply.set_accepted_count(volume_ids->size());
+  if (accepted_count == volume_ids->size()) {
+    draft.add_command(request.request_token());
+  }
+  reply.set_accepted_count(accepted_count);
   return reply;
 }
 

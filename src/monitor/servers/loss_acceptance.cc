@@ -11,6 +11,7 @@
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/catalog/salvage_fence.h"
+#include "monitor/state/change_series.h"
 #include "monitor/status/awaited_members.h"
 #include "protocol/messages/given_up_servers.h"
 
@@ -201,9 +202,16 @@ Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
     }
   }
   describe_plans(plans, reply);
+  if (const Result<void> allowed = check_given_up(request, reply);
+      !allowed && !request.is_dry_run()) {
+    return forward_error(allowed);
+  }
+  reply.set_altered_snapshot_count(
+      mark_altered_snapshots(draft, *partition_ids, request.is_dry_run()));
   if (!request.is_dry_run()) {
-    if (const Result<void> allowed = check_given_up(request, reply); !allowed) {
-      return forward_error(allowed);
+    // These marks are committed, and the repetition of the request skips them.
+    if (is_draft_full(draft)) {
+      return make_error(ErrorCode::kUnavailable, "the affected snapshots are still being marked");
     }
     spdlog::warn("an operator accepts the loss of copies of {} partitions", plans.size());
     tracker_.record_accepted_loss();
@@ -213,8 +221,6 @@ Result<proto::AcceptLossReply> LossAcceptance::accept_loss(
       begin_salvage(draft, partition_id, plan);
     }
   }
-  reply.set_altered_snapshot_count(
-      mark_altered_snapshots(draft, *partition_ids, request.is_dry_run()));
   reply.set_merging_partition_count(
       std::ranges::count_if(state_.get_salvages(), [&](const auto& entry) {
         return can_run_round(entry.first) && !unstorable_ids_.contains(entry.first);

@@ -7,6 +7,8 @@
 #include <iterator>
 #include <vector>
 
+#include "monitor/state/change_series.h"
+
 namespace kobalt {
 namespace {
 
@@ -16,6 +18,9 @@ void mark_snapshots(ChangeDraft& draft, const absl::flat_hash_set<VolumeId>& vol
   };
   const auto is_altered = [](const auto& snapshot) { return snapshot.info().is_altered(); };
   for (const auto& entry : draft.get_state().get_volumes()) {
+    if (is_draft_full(draft)) {
+      return;
+    }
     const proto::VolumeRecord* found = draft.find_volume(entry.first);
     if (found == nullptr || std::ranges::all_of(found->snapshots(), is_altered) ||
         (!is_selected(*found) && std::ranges::none_of(found->origins(), is_selected))) {
@@ -58,6 +63,12 @@ void ContentFindings::record_alterations(ChangeDraft& draft, const ServerTracker
   hashes_ = std::move(hashes);
   draft.invalidate_content_ids();
   mark_snapshots(draft, volume_ids);
+  // The next call then finds a difference again, and continues.
+  if (is_draft_full(draft)) {
+    for (const VolumeId volume_id : volume_ids) {
+      ++hashes_[volume_id];
+    }
+  }
 }
 
 }  // namespace kobalt
