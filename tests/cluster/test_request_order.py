@@ -73,9 +73,9 @@ class OrderingRun:
         self.disk.reconnect_disk()
 
     def choose_extent(self):
-        """Returns the offset and the size of blocks that include the region's second one."""
+        """Returns the offset and size of blocks that include the region's second, but not last."""
         first_index = self.random.randint(0, 1)
-        block_count = self.random.randint(2, REGION_BLOCK_COUNT) - first_index
+        block_count = self.random.randint(2, REGION_BLOCK_COUNT - 1) - first_index
         return self.region_offset + first_index * BLOCK_BYTES, block_count * BLOCK_BYTES
 
     def write_blocks(self, disk):
@@ -97,9 +97,8 @@ class OrderingRun:
 
     def start_stalled_writes(self):
         self.cluster.pause_processes(*STALLED_SERVERS)
-        requests = [
-            self.disk.start_request(Command.WRITE, *self.choose_extent(), next(self.values))
-        ]
+        region = (self.region_offset, REGION_BYTES)
+        requests = [self.disk.start_request(Command.WRITE, *region, next(self.values))]
         if self.random.random() < 0.5:
             command = self.random.choice([Command.WRITE, Command.TRIM, Command.WRITE_ZEROES])
             value = next(self.values) if command == Command.WRITE else 0
