@@ -8,4 +8,4 @@
   A snapshot's periodic lookup now counts as a holder, and an attach is refused once the map has a forced row.
 - **Kept.** The guard that sends no kernel device to a gateway of 0.2.0 stays, because such a cluster serves it until the finalization. Refusing it at the first upgraded leader would stop guests in the middle of an upgrade.
 - **Cost.** Hypervisors and command lines of 0.2.0 must be upgraded before the finalization.
-- **Test.** `test_unsupported_clients.py`. The original script starts a gateway of 0.2.0 on a finalized cluster, which is now refused. Five tests that did the same now use 0.3.0, or an unfinalized cluster.
+- **Test.** `test_unsupported_clients.py`. The original script starts a gateway of 0.2.0 on a finalized cluster, which is now refused. Six tests that did the same now use 0.3.0, or an unfinalized cluster.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/beast/zlib/inflate_stream.hpp>
 #include <boost/endian/conversion.hpp>
+#include <filesystem>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <vector>
@@ -178,12 +179,13 @@ Result<void> check_not_truncated(const InputFile& file, const json& layers, MapF
         return check_qcow2_tables(opened, get_format_data(layer));
       });
     } else if (result && layer.value("format", "") == "vmdk") {
-      std::vector<std::uint64_t> extent_bytes;
+      std::vector<VmdkExtent> extents;
       for (const json& extent : get_format_data(layer).value("extents", json::array())) {
-        extent_bytes.push_back(extent.value<std::uint64_t>("virtual-size", 0));
+        extents.push_back({extent.value<std::uint64_t>("virtual-size", 0),
+                           std::filesystem::path(extent.value("filename", "")).filename()});
       }
       result = check_file(layer.value("filename", ""), [&](const InputFile& opened) {
-        return check_vmdk_extents(opened, extent_bytes);
+        return check_vmdk_extents(opened, extents);
       });
     }
   }

@@ -1,12 +1,13 @@
 #include "transfer/vmdk_extents.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <filesystem>
+#include <optional>
 #include <vector>
 
 namespace kobalt {
@@ -45,35 +46,47 @@ bool is_access_mode(const std::string& word) {
          absl::EqualsIgnoreCase(word, "NOACCESS");
 }
 
+/// Returns nothing for a line that QEMU does not read as an extent with a file.
+std::optional<VmdkExtent> parse_extent(const std::string& line,
+                                       const std::vector<std::string>& words) {
+  const std::vector<std::string> quoted_parts = absl::StrSplit(line, '"');
+  std::uint64_t sector_count = 0;
+  if (words.size() < 4 || words[0] != "RW" || !absl::SimpleAtoi(words[1], &sector_count) ||
+      quoted_parts.size() < 3) {
+    return std::nullopt;
+  }
+  return VmdkExtent{sector_count * kVmdkSectorBytes,
+                    std::filesystem::path(quoted_parts[1]).filename()};
+}
+
 }  // namespace
 
-Result<void> check_vmdk_extents(const InputFile& file,
-                                std::span<const std::uint64_t> extent_bytes) {
+Result<void> check_vmdk_extents(const InputFile& file, std::span<const VmdkExtent> extents) {
   return read_descriptor(file).and_then([&](const Buffer& bytes) -> Result<void> {
     const std::string_view text = to_string_view(bytes.get_span());
-    std::vector<std::uint64_t> listed_bytes;
-    for (const absl::string_view line :
-         absl::StrSplit(std::string(text.substr(0, text.find('\0'))), absl::ByAnyChar("\r\n"))) {
+    const std::vector<std::string> lines =
+        absl::StrSplit(std::string(text.substr(0, text.find('\0'))), absl::ByAnyChar("\r\n"));
+    std::vector<VmdkExtent> listed_extents;
+    for (const std::string& line : lines) {
       const std::vector<std::string> words =
           absl::StrSplit(line, absl::ByAnyChar(" \t"), absl::SkipEmpty());
-      std::uint64_t sector_count = 0;
-      if (words.size() < 3 || !is_access_mode(words[0]) ||
-          !absl::SimpleAtoi(words[1], &sector_count)) {
+      if (words.empty() || !is_access_mode(words[0])) {
         continue;
       }
-      if (words[0] != "RW" || words[2] == "ZERO") {
+      std::optional<VmdkExtent> extent = parse_extent(line, words);
+      if (!extent) {
         return make_error(ErrorCode::kInvalidArgument,
                           "{} has the extent `{}`, which QEMU would leave out; it reads only "
-                          "extents with the access mode RW and a file",
-                          file.get_name(), std::string(absl::StripAsciiWhitespace(line)));
+                          "extents with the access mode RW, a decimal size and a quoted file",
+                          file.get_name(), line);
       }
-      listed_bytes.push_back(sector_count * kVmdkSectorBytes);
+      listed_extents.push_back(std::move(*extent));
     }
-    if (!text.empty() && !std::ranges::equal(listed_bytes, extent_bytes)) {
+    if (!text.empty() && !std::ranges::equal(listed_extents, extents)) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "{} lists {} extents, and QEMU would read {} or other sizes; remove empty "
-                        "lines and indentation before the extents, and check their types",
-                        file.get_name(), listed_bytes.size(), extent_bytes.size());
+                        "{} lists {} extents, and QEMU would read {} that differ from them; remove "
+                        "empty lines and indentation before the extents, and check their types",
+                        file.get_name(), listed_extents.size(), extents.size());
     }
     return {};
   });

@@ -131,6 +131,8 @@ def test_holes_of_a_vhdx_image_are_not_read(cluster, tmp_path):
         ('RW 2048 FLAT "b.vmdk" 0', "\r\n", None),
         ('RDONLY 2048 FLAT "b.vmdk" 0', "\n", "which QEMU would leave out"),
         ('NOACCESS 2048 FLAT "b.vmdk" 0', "\n", "which QEMU would leave out"),
+        ('RW 0x800 FLAT "b.vmdk" 0', "\n", "which QEMU would leave out"),
+        ('\nRW 2048 FLAT "b.vmdk" 0\nRW 2048 VMFSRDM "c.vmdk"', "\n", "lists 4 extents"),
         ("RW 2048 ZERO", "\n", "which QEMU would leave out"),
         ('RW 2048 VMFSRDM "b.vmdk"', "\n", "lists 3 extents"),
         ('\nRW 2048 FLAT "b.vmdk" 0', "\n", "lists 3 extents"),

@@ -46,11 +46,16 @@ def test_holder_prevents_forced_finalization(start_previous_cluster):  # noqa: F
 
 def test_holder_prevents_accepting_a_loss(upgraded_cluster, previous):  # noqa: F811
     cluster = upgraded_cluster
-    with attach_to_previous_gateway(cluster, previous):
+    with attach_to_previous_gateway(cluster, previous) as uri:
+        load = VerifiedLoad(uri)
+        load.fill_volume()
         cluster.kill_processes("server-1", "server-3")
         wait_for_refusal(cluster, "cluster", "accept-loss")
         command = ("cluster", "accept-loss", "--give-up=1,3", "--confirm-data-loss")
         assert REFUSAL in cluster.run_refused(*command)
+        cluster.try_start_processes("server-1", "server-3")
+        cluster.wait_until_healthy()
+        load.verify_volume()
 
 
 def test_reader_of_a_snapshot_prevents_forced_finalization(upgraded_cluster, previous):  # noqa: F811

@@ -362,17 +362,16 @@ def test_previous_gateway_is_not_asked_for_a_device(upgraded_cluster, previous):
         assert not cluster.query_json("volume", "info", "data")["holder"]
 
 
-@select_releases("0.3.0")
-def test_gateway_that_returned_to_the_previous_release_is_up(start_cluster, previous):
+def test_gateway_that_returned_to_the_previous_release_is_up(upgraded_cluster, previous):
     def get_gateway_states():
         return [
             (entry["state"], entry["version"]) for entry in cluster.query_json("gateway", "list")
         ]
 
-    cluster = start_cluster(servers=3)
+    cluster = upgraded_cluster
     wait_until(get_gateway_states, "the gateway has reported")
     with attach_to_previous_gateway(cluster, previous):
-        wait_until(lambda: get_gateway_states() == [("up", "0.3.0")], "it has reported")
+        wait_until(lambda: get_gateway_states() == [("up", "0.2.0")], "it has reported")
 
 
 def test_sites_wait_for_finalization_and_keep_previous_gateway(start_previous_cluster):

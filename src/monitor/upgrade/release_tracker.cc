@@ -62,7 +62,13 @@ absl::btree_set<std::string> ReleaseTracker::list_unsupported_holders() const {
   const Duration min_time = servers_.get_running_time() - kGatewayTimeout;
   for (const auto& [volume_id, renewal_time] : unsupported_renewal_times_) {
     const proto::VolumeRecord* volume = find_value(state_.get_volumes(), volume_id);
-    if (renewal_time > min_time && volume != nullptr && !volume->holder().empty()) {
+    if (renewal_time <= min_time || volume == nullptr || volume->holder().empty()) {
+      continue;
+    }
+    // An upgraded gateway polls before it renews.
+    const GatewayPoll* poll = find_value(gateways_, volume->holder());
+    if (poll == nullptr || poll->version < kMinFinalizedClientVersion ||
+        poll->running_time < renewal_time) {
       names.insert(volume->holder());
     }
   }
@@ -118,7 +124,8 @@ void ReleaseTracker::visit_processes(Visitor visit) const {
     }
   }
   for (const std::string& name : list_unsupported_holders()) {
-    if (!gateways_.contains(name)) {
+    const GatewayPoll* poll = find_value(gateways_, name);
+    if (poll == nullptr || poll->version >= kMinFinalizedClientVersion) {
       visit("holder", name, Process{kMinPeerVersion, true});
     }
   }
