@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/disks.h"
+#include "admin/polling.h"
 #include "base/units.h"
 #include "deploy/disk_check.h"
 #include "io/file_block_device.h"
@@ -13,13 +14,23 @@ namespace {
 constexpr std::uint64_t kPieceBytes = kMiB;
 /// A server closes a removed disk shortly after it has stopped reporting it.
 constexpr Duration kLockTimeout = std::chrono::seconds(5);
+/// A new leader counts no copy as complete until its server has reported.
+constexpr Duration kReportTimeout = std::chrono::seconds(10);
 
 /// Fails while a recovery may have lost the records of the server's copies.
 Result<proto::ListDisksReply> fetch_removed_disks(Session& session, ServerId server_id) {
   proto::ListDisksRequest request;
   request.set_server_id(server_id);
   request.set_lists_removed_disks(true);
-  return session.call_monitor(kListDisks, request);
+  Result<proto::ListDisksReply> reply;
+  const auto fetch_reply = [&](Duration /*timeout*/) -> Result<PendingWork> {
+    reply = session.call_monitor(kListDisks, request);
+    return get_error_code(reply) == ErrorCode::kInUse ? PendingWork(reply.error().message)
+                                                      : PendingWork();
+  };
+  const Result<void> waited =
+      poll_condition(session.get_front_end(), "the servers' reports", kReportTimeout, fetch_reply);
+  return reply.and_then([&](const auto& disks) { return waited.map([&] { return disks; }); });
 }
 
 /// That the monitors do not list a disk proves nothing: blank servers can form a new cluster in an
