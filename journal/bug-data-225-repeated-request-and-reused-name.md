@@ -15,6 +15,8 @@
   - The check of destructive requests would refuse an attach after any other command on the volume, such as a backup's snapshot.
   - A field in each record would be exact, but protects only after the finalization. The leader instead takes the lower of the volume's last command
     and the name's last release, from a table of 262,144 hashes in memory. It can refuse needlessly only if the volume has changed too.
+  - The first version let a request proceed if its name selected nothing at the check. `test_random_catalog.py` found at once that a volume can take the
+    name just afterwards. Such a request now gets 404.
 - **What cannot be fixed.** A copy that no monitor could record, and that has no sequence, leaves no trace. Its repetition has the same bytes as a new
   request for the later volume, in the same state of the cluster, so no server can treat the two differently. Requiring the header would break released clients.
 - **Cost.** One query per name for a request with a sequence.
