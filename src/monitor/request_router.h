@@ -36,7 +36,8 @@ class RequestRouter {
   template <typename Request, typename Reply, typename Handler>
   void route_request(Method<Request, Reply> method, Handler handler) {
     server_.register_method(method, [this, handler](Request&& request, Responder responder) {
-      if (leader_ != nullptr) {
+      // An erased etcd has the current version, and the servers' archives may have an earlier one.
+      if (leader_ != nullptr && responder.get_caller().role != PeerRole::kServer) {
         if (const Result<void> supported = check_client_version(leader_->get_state().get_version(),
                                                                 responder.get_caller().version);
             !supported) {

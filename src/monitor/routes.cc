@@ -554,7 +554,11 @@ void add_admin_routes(RequestRouter& router) {
                         found_cluster(draft, leader.get_options().read_unix_milliseconds());
                         return Result<proto::Empty>();
                       });
-  route_record_update(router, kAcceptVolumes, accept_volumes);
+  router.route_update(kAcceptVolumes, Scope::kRecords,
+                      [](Leader& leader, ChangeDraft& draft, const auto& request) {
+                        return leader.get_lost_changes().check_complete().and_then(
+                            [&] { return accept_volumes(draft, request); });
+                      });
   router.route_query(kStartCheck,
                      [](Leader& leader, const auto&) { return make_round(leader.start_check()); });
   router.route_query(kStartScrub,

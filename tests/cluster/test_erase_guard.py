@@ -44,6 +44,7 @@ def test_disk_of_a_removed_server_is_erased_after_a_recovery(start_cluster):
     cluster.try_start_processes("etcd-1", "monitor-1", "--timeout=3s")
     cluster.wait_for_status_error("cluster recover")
     cluster.run_kobalt("cluster", "recover")
+    cluster.wait_until_healthy()
     cluster.run_kobalt("disk", "erase", path)
 
 

@@ -228,6 +228,7 @@ def test_founder_does_not_finalize_the_upgrade(start_previous_cluster, previous)
     cluster.program = [CURRENT]
     found_second_cluster(cluster, "server-4")
     try_start_as(previous, cluster, "server-1", "server-2", "server-3")
+    cluster.wait_for_status_error("cluster recover")
     wait_until(
         lambda: "lost its disks" in cluster.run_refused("cluster", "recover", "--timeout=3s"),
         "every server has reported",
