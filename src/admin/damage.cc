@@ -56,6 +56,19 @@ Result<std::vector<proto::BlockFinding>> list_waiting_ranges(Session& session, V
   });
 }
 
+/// `name` is that of a finding, which may be a trashed or hidden volume's, or else of a volume.
+Result<VolumeId> find_damaged_volume(Session& session, const std::string& name) {
+  return list_findings(session).and_then([&](const FindingList& findings) -> Result<VolumeId> {
+    const auto finding = std::ranges::find_if(findings, [&](const proto::BlockFinding& candidate) {
+      return awaits_accepted_loss(candidate.kind()) && candidate.volume_name() == name;
+    });
+    if (finding != findings.end()) {
+      return finding->volume_id();
+    }
+    return session.fetch_volume(name).map([](const auto& volume) { return volume.volume_id(); });
+  });
+}
+
 Result<void> send_acceptance(Session& session, const proto::BlockFinding& finding) {
   proto::AcceptLostSlotsRequest request;
   request.set_volume_id(finding.volume_id());
@@ -209,8 +222,8 @@ Result<void> clear_quarantine(Session& session, const std::filesystem::path& exp
 }
 
 Result<void> accept_volume_loss(Session& session, const std::string& volume_name) {
-  const auto ranges = session.fetch_volume(volume_name).and_then([&](const auto& volume) {
-    return list_waiting_ranges(session, volume.volume_id());
+  const auto ranges = find_damaged_volume(session, volume_name).and_then([&](VolumeId volume_id) {
+    return list_waiting_ranges(session, volume_id);
   });
   if (!ranges) {
     return forward_error(ranges);

@@ -137,8 +137,11 @@ void PartitionTable::reset_progress(PartitionId partition_id, RecoveryState reco
   const Disk* disk = assignment_.find_disk(partition_id);
   const bool is_failed =
       disk == nullptr || !disk->is_serving() || assignment_.is_failed(partition_id);
-  if (!is_failed && assignment_.is_unverified(partition_id) &&
-      (view_.is_enabled(Feature::kAwaitedMembers) || !is_mutated("r10_verify_only_if_finalized"))) {
+  const bool is_mark_ignored =
+      trusts_flushes_ ? is_mutated("r10_skip_recovery") || is_mutated("r10_return_without_recovery")
+                      : is_mutated("r10_verify_only_if_finalized") &&
+                            !view_.is_enabled(Feature::kAwaitedMembers);
+  if (!is_failed && assignment_.is_unverified(partition_id) && !is_mark_ignored) {
     recovery = trusts_flushes_ ? RecoveryState::kTrusted : RecoveryState::kUnverified;
   }
   progress_[partition_id] = PartitionProgress(is_failed ? RecoveryState::kDiskFailed : recovery);

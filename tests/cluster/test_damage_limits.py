@@ -12,6 +12,7 @@ from verified_load import OLD_BLOCK, connect_nbd, is_completed, start_write, wri
 LOST_CHUNK_COUNT = 4200
 
 
+@pytest.mark.full
 def test_chunks_without_a_good_copy_delay_the_repair_of_no_other(start_cluster):
     cluster = start_cluster(servers=3, disks=1, disk_size="128M", partitions=1)
     handle = connect_nbd(cluster.create_and_attach_volume((LOST_CHUNK_COUNT + 1) * CHUNK_BYTES))

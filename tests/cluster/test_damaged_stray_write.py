@@ -1,5 +1,6 @@
 """A write that was never acknowledged is damaged on the only replica that has stored it."""
 
+import shlex
 import time
 
 import pytest
@@ -79,6 +80,17 @@ def test_accepted_loss_repairs_the_block_without_a_client(start_cluster):
     wait_until(lambda: list_findings(cluster) == [], "no range is damaged")
     cluster.start_processes("gateway-1")
     assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == OLD_BLOCK
+
+
+def test_command_in_the_status_accepts_the_loss_of_a_trashed_volume(start_cluster):
+    cluster, _ = damage_stray_write(start_cluster, has_power_cut=True)
+    wait_for_undecided_write(cluster)
+    cluster.run_kobalt("volume", "detach", "disk")
+    cluster.run_kobalt("volume", "trash", "disk")
+    findings = cluster.get_status()["findings"]
+    (text,) = (each["text"] for each in findings if each["kind"] == "damaged_blocks")
+    cluster.run_kobalt(*shlex.split(text.split("`")[1])[1:])
+    wait_until(lambda: list_findings(cluster) == [], "no range is damaged")
 
 
 def test_block_is_usable_once_it_is_overwritten(start_cluster):

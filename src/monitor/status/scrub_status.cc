@@ -55,7 +55,8 @@ std::string describe_consequence(const proto::BlockFinding& finding) {
       return fmt::format(
           "have a newer write that is damaged and may have been acknowledged, and their chunk is "
           "stalled; `kobalt damage accept-loss {} --confirm-data-loss` keeps the older content",
-          finding.volume_name());
+          finding.volume_name().find(' ') == std::string::npos ? finding.volume_name()
+                                                               : "'" + finding.volume_name() + "'");
     case proto::BlockFinding::NO_MAJORITY:
       return "differ between the replicas, and no two agree; overwrite them";
     case proto::BlockFinding::QUARANTINED:
