@@ -183,6 +183,7 @@ def test_slot_that_every_replica_lost_waits_for_an_operator(start_cluster):
 
     assert "--confirm-data-loss" in cluster.run_refused("damage", "accept-loss", "disk")
     cluster.run_kobalt("damage", "accept-loss", "disk", "--confirm-data-loss")
+    assert cluster.query_json("log", "--action", "damage.accept-loss")[0]["target"] == "disk"
     slot_bytes = MIB // 2
     assert read_range(handle, 0, len(data)) == bytes(slot_bytes) + data[slot_bytes:]
     cluster.check_replicas_identical()
