@@ -6,6 +6,7 @@
 
 - **Symptom.** A client of 0.2.0, or of a cluster whose upgrade from it is not finalized, names no founding. Blank servers of a [second cluster](bug-data-130-second-cluster.md) answered it, with zeros.
 - **Fix.** From version 4 on, which every newly founded cluster has, a server takes a missing id for 0, the id of a cluster from 0.2.0. A second cluster has a higher one.
+  The first attempt did so for every request, and broke the tests that send raw requests. It now applies only to a volume that the server has not seen attached, since a second cluster's volume ids are random.
 - **Test.** `query_second_cluster_without_founding_id` with the mutation `founding_server_admits_request_without_id`. The founding rules have no model.
 
 ## Two machines wrote to one disk while the monitors lacked their state

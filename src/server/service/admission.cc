@@ -8,18 +8,25 @@
 namespace kobalt {
 namespace {
 
+/// Clients of release 0.2.0 send no founding id, and neither do those of a cluster that still has
+/// its formats, whose id is 0. A cluster that was founded later has random volume ids, so a request
+/// for a volume that it has attached is its own.
+std::optional<std::uint64_t> infer_founding_id(const ClusterView& view,
+                                               std::optional<std::uint64_t> founding_id,
+                                               VolumeId volume_id) {
+  const bool is_foreign = !founding_id && view.get_version() >= ClusterVersion::kVersion4 &&
+                          view.get_issued_generation(volume_id) == 0 &&
+                          !view.is_deleted(volume_id) &&
+                          !is_mutated("founding_server_admits_request_without_id");
+  return is_foreign ? 0 : founding_id;
+}
+
 /// Checks that the request is meant for this server, and installs its epoch if that is staged.
 /// Otherwise the server asks for the epoch, above all the peers that `list_holders` returns. Fails
 /// with kFenced for a later founding, and otherwise with kUnavailable.
 Result<void> prepare_request(const ReplicaContext& context, std::uint32_t destination_id,
                              std::optional<std::uint64_t> founding_id, Epoch epoch,
                              absl::FunctionRef<MemberList()> list_holders) {
-  // Clients of release 0.2.0 send none, and neither do those of a cluster that still has its
-  // formats. From version 4 on, they can belong only to a cluster with founding_id=0.
-  if (!founding_id && context.view.get_version() >= ClusterVersion::kVersion4 &&
-      !is_mutated("founding_server_admits_request_without_id")) {
-    founding_id = 0;
-  }
   if (const auto own_id = context.view.get_founding_id();
       founding_id && founding_id != own_id && !is_mutated("founding_server_admits_any_request")) {
     return make_error(founding_id > own_id ? ErrorCode::kFenced : ErrorCode::kUnavailable,
@@ -61,8 +68,10 @@ Result<PartitionId> admit_client_request(const ReplicaContext& context,
                                          const BlockRequestHeader& header, Access access) {
   const PartitionId partition_id = context.locate_chunk(header.key);
   const auto list_members = [&] { return context.get_row(partition_id).get_members(); };
-  if (Result<void> prepared = prepare_request(context, header.server_id, header.founding_id,
-                                              header.epoch, list_members);
+  if (Result<void> prepared =
+          prepare_request(context, header.server_id,
+                          infer_founding_id(context.view, header.founding_id, header.key.volume_id),
+                          header.epoch, list_members);
       !prepared) {
     return forward_error(prepared);
   }
@@ -90,8 +99,10 @@ Result<PartitionId> admit_client_request(const ReplicaContext& context,
 
 Result<void> admit_volume_request(const ReplicaContext& context, const proto::ClientHeader& header,
                                   const LayerSet& snapshot_layers) {
-  return prepare_request(context, header.server_id(), find_founding_id(header), header.epoch(),
-                         [] { return MemberList(); })
+  return prepare_request(
+             context, header.server_id(),
+             infer_founding_id(context.view, find_founding_id(header), header.volume_id()),
+             header.epoch(), [] { return MemberList(); })
       .and_then([&] { return check_epoch(context, header.epoch()); })
       .and_then([&] {
         return header.generation() == 0
