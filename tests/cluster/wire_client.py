@@ -26,7 +26,7 @@ SUCCESS = 0
 METHOD_WRITE_BLOCKS = 1
 METHOD_READ_BLOCKS = 2
 METHOD_NEGOTIATE = 4
-NEGOTIATION_OF_VERSION_3 = b"\x08\x03"
+NEGOTIATION_OF_VERSION_4 = b"\x08\x04"
 CONTENT_ZEROS = 0
 CONTENT_DATA = 1
 # A disk position, a seal, a layer id and the extent count.
@@ -109,7 +109,7 @@ class WireClient:
             return False
         assert self.reader.read(HANDSHAKE.size) == handshake
         if negotiates:
-            self.send_request(encode_request(METHOD_NEGOTIATE, NEGOTIATION_OF_VERSION_3))
+            self.send_request(encode_request(METHOD_NEGOTIATE, NEGOTIATION_OF_VERSION_4))
         return True
 
     def send_request(self, frame):

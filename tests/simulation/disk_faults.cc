@@ -6,6 +6,7 @@
 #include "protocol/messages/monitor_methods.h"
 #include "simulation/disk_damage.h"
 #include "simulation/faults.h"
+#include "simulation/recovery_steps.h"
 
 namespace kobalt {
 
@@ -138,7 +139,15 @@ void Faults::wipe_move_source_and_target() {
               (damaged_server_ == nullptr || damaged_server_ == source)) {
             damaged_server_ = source;
             schedule_action({}, [this, source, target_id = row.get_members().back()] {
-              simulation_.wiped_server_ids.insert({source->get_server_id(), target_id});
+              std::set<ServerId> wiped_ids = simulation_.wiped_server_ids;
+              wiped_ids.insert({source->get_server_id(), target_id});
+              // Only the programs of release 0.2.0 can override the quorum of its formats.
+              if (const ClusterState state = read_etcd_state(simulation_);
+                  !state.is_enabled(Feature::kStoredRows) &&
+                  !has_quorum_without(state, wiped_ids)) {
+                return;
+              }
+              simulation_.wiped_server_ids = std::move(wiped_ids);
               restart_with_wiped_disks(*source);
               restart_with_wiped_disks(cluster_.get_server(target_id));
             });

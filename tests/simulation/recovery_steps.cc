@@ -53,18 +53,19 @@ void override_commit_quorum(Simulation& simulation) {
   accept_unverified_volumes(simulation);
 }
 
+bool has_quorum_without(const ClusterState& state, const std::set<ServerId>& server_ids) {
+  const auto is_intact = [&](ServerId server_id) { return !server_ids.contains(server_id); };
+  return has_commit_quorum(state.get_commits().sets(), is_intact, is_intact) &&
+         has_commit_quorum(state.get_commits().previous_sets(), is_intact, is_intact);
+}
+
 void override_quorum_of_wiped_servers(Simulation& simulation) {
   if (simulation.wiped_server_ids.empty()) {
     return;
   }
   // Every server that can report must have done so, or the override would drop its vote.
   simulation.scheduler.run_for(std::chrono::seconds(15));
-  const auto is_intact = [&](ServerId server_id) {
-    return !simulation.wiped_server_ids.contains(server_id);
-  };
-  const proto::CommitHistory commits = read_etcd_state(simulation).get_commits();
-  if (!has_commit_quorum(commits.sets(), is_intact, is_intact) ||
-      !has_commit_quorum(commits.previous_sets(), is_intact, is_intact)) {
+  if (!has_quorum_without(read_etcd_state(simulation), simulation.wiped_server_ids)) {
     override_commit_quorum(simulation);
   }
 }

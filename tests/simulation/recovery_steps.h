@@ -20,7 +20,11 @@ void accept_unverified_volumes(Simulation& simulation);
 /// The first step of `kobalt cluster accept-loss --confirm-data-loss`.
 void override_commit_quorum(Simulation& simulation);
 
-/// The same, but only if several servers have been wiped and the others are no commit quorum.
+/// Returns whether the servers other than `server_ids` are a commit quorum.
+bool has_quorum_without(const ClusterState& state, const std::set<ServerId>& server_ids);
+
+/// Runs override_commit_quorum if several servers have been wiped and the others are no commit
+/// quorum.
 void override_quorum_of_wiped_servers(Simulation& simulation);
 
 /// Replays the log in etcd, including a commit that has not taken effect.
