@@ -17,6 +17,7 @@ from wire_client import (
     SUCCESS,
     WireClient,
     encode_request,
+    fetch_founding_suffix,
     read_credential,
 )
 
@@ -28,10 +29,10 @@ OVERLOADED = 8
 DEFAULT_BUDGET_BYTES = 256 * MIB
 
 
-def encode_large_write(header, sequence, data, checksums):
+def encode_large_write(header, sequence, data, trailer):
     """The fragment has no seal, layer 0, and one extent of generation 1."""
     fragment = struct.pack("<16xHHHBIQ", 1, 0, WRITE_BLOCK_COUNT, CONTENT_DATA, 1, sequence)
-    return encode_request(METHOD_WRITE_BLOCKS, header + fragment + checksums, data)
+    return encode_request(METHOD_WRITE_BLOCKS, header + fragment + trailer, data)
 
 
 def test_thousand_gateways_stay_within_one_budget_and_every_request_is_answered(start_cluster):
@@ -52,16 +53,15 @@ def test_thousand_gateways_stay_within_one_budget_and_every_request_is_answered(
     throttle_path.write_text(f"{20 * MIB} 0")
 
     block = os.urandom(BLOCK_BYTES)
-    data, checksums = (
-        block * WRITE_BLOCK_COUNT,
-        struct.pack("<I", crc32c(block)) * WRITE_BLOCK_COUNT,
-    )
+    data = block * WRITE_BLOCK_COUNT
+    checksums = struct.pack("<I", crc32c(block)) * WRITE_BLOCK_COUNT
+    trailer = checksums + fetch_founding_suffix(cluster, server)
     with contextlib.ExitStack() as stack:
         gateways = []
         for index in range(GATEWAY_COUNT):
             gateway = stack.enter_context(WireClient(server["address"]))
             assert gateway.authenticate_caller(read_credential(cluster, "client"))
-            gateway.socket.sendall(encode_large_write(header, index + 1, data, checksums))
+            gateway.socket.sendall(encode_large_write(header, index + 1, data, trailer))
             gateways.append(gateway)
         throttle_path.unlink()
         codes = collections.Counter(gateway.send_request(b"") for gateway in gateways)

@@ -1,6 +1,7 @@
 """The role gateway: a hypervisor reaches only the volumes that an admin has attached to it."""
 
 import errno
+import functools
 import json
 import shutil
 import struct
@@ -29,6 +30,7 @@ from wire_client import (
     call_as_role,
     encode_message,
     encode_request,
+    fetch_founding_suffix,
     read_credential,
 )
 
@@ -62,6 +64,10 @@ class GatewayHost:
         self.server = cluster.list_servers()["server-1"]
         self.epoch = cluster.get_status()["epoch"]
 
+    @functools.cached_property
+    def founding_suffix(self):
+        return fetch_founding_suffix(self.cluster, self.server)
+
     def run_kobalt(self, *arguments, check=True):
         config_path = self.directory / "kobalt.toml"
         return run_command(*self.cluster.program, "--config", config_path, *arguments, check=check)
@@ -77,7 +83,7 @@ class GatewayHost:
 
     def build_read(self, volume_id, generation, last_layer=0):
         header = (self.epoch, volume_id, 0, generation, self.server["id"])
-        return struct.pack("<QQIIHHHHII18x", *header, 0, 1, 1, 0, last_layer)
+        return struct.pack("<QQIIHHHHII18x", *header, 0, 1, 1, 0, last_layer) + self.founding_suffix
 
     def build_write(self, volume_id, generation, layer=0):
         header = (self.epoch, volume_id, 0, generation, self.server["id"])
@@ -85,6 +91,7 @@ class GatewayHost:
             struct.pack("<QQIIH18xIH", *header, layer, 1)
             + EXTENT.pack(0, 1, CONTENT_DATA, generation, HIGH_SEQUENCE)
             + struct.pack("<I", compute_crc32c(NEW_BLOCK))
+            + self.founding_suffix
         )
 
     def read_block(self, volume_id, generation=0, last_layer=0):

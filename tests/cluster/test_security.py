@@ -13,6 +13,7 @@ import pytest
 from dev_cluster import BIN_DIRECTORY, MIB, TIMEOUT_SECONDS, get_error, run_command, wait_until
 from wire_client import (
     HELLO,
+    METHOD_GET_SERVER_MAP,
     METHOD_WRITE_BLOCKS,
     MODE_NONE,
     PROOF_BYTES,
@@ -25,7 +26,6 @@ from wire_client import (
 )
 
 PERMISSION_DENIED = 13
-METHOD_GET_SERVER_MAP = 10
 METHOD_STAGE_UPDATE = 20
 METHOD_FETCH_BLOCKS = 34
 METHOD_REGISTER_SERVER = 101

@@ -7,9 +7,7 @@ from pathlib import Path
 import pytest
 from dev_cluster import MIB, get_error, run_command, wait_until
 from disk_steps import cover_first_disks, get_command_line, wait_for_disk_state
-from wire_client import SUCCESS, WireClient, encode_request, read_credential
-
-METHOD_GET_SERVER_MAP = 10
+from wire_client import METHOD_GET_SERVER_MAP, SUCCESS, WireClient, encode_request, read_credential
 
 
 def count_helper_threads(cluster, name):

@@ -77,7 +77,8 @@ def test_deletion_of_a_member_waits_for_the_group_of_a_backup(start_cluster, tmp
 def test_upgrade_ends_a_group_whose_member_was_deleted(start_old_cluster, tmp_path, names):
     cluster = start_old_cluster(**SMALL_CLUSTER)
     contents = open_backup_group(cluster, tmp_path, names)
-    cluster.run_kobalt("volume", "delete", "data")
+    # The monitor may crash before it replies.
+    cluster.run_kobalt("volume", "delete", "data", check=False)
     cluster.resume_processes("gateway-1")
     wait_until(lambda: not cluster.list_processes()["monitor-1"]["pid"], "the monitor crashes")
     upgrade_monitor(cluster)

@@ -1,6 +1,7 @@
 """The caller's end of docs/reference/wire-protocol.md, for a cluster without TLS."""
 
 import hmac
+import io
 import json
 import os
 import socket
@@ -26,6 +27,8 @@ SUCCESS = 0
 METHOD_WRITE_BLOCKS = 1
 METHOD_READ_BLOCKS = 2
 METHOD_NEGOTIATE = 4
+METHOD_GET_SERVER_MAP = 10
+FOUNDING_ID_FIELD = 400
 NEGOTIATION_OF_VERSION_4 = b"\x08\x04"
 CONTENT_ZEROS = 0
 CONTENT_DATA = 1
@@ -58,6 +61,20 @@ def encode_message(fields):
         content = encode_message(value) if isinstance(value, dict) else os.fsencode(value)
         encoded += encode_varint(number << 3 | 2) + encode_varint(len(content)) + content
     return encoded
+
+
+def read_varint(stream):
+    byte = stream.read(1)[0]
+    return byte & 0x7F | read_varint(stream) << 7 if byte & 0x80 else byte
+
+
+def decode_message(encoded):
+    """Decodes a protocol buffer that has only varints and sized fields."""
+    stream, fields = io.BytesIO(encoded), {}
+    while stream.tell() < len(encoded):
+        tag, value = read_varint(stream), read_varint(stream)
+        fields[tag >> 3] = stream.read(value) if tag & 7 else value
+    return fields
 
 
 def encode_handshake(credential, mode):
@@ -136,7 +153,17 @@ def call_as_role(cluster, address, role, frame):
         return client.send_request(frame)
 
 
-def encode_write(server_id, volume_id, epoch, generation):
+def fetch_founding_suffix(cluster, server):
+    """Returns the end of a block request's metadata, which is empty before the finalization."""
+    with WireClient(server["address"]) as client:
+        assert client.authenticate_caller(read_credential(cluster, "client"))
+        code, metadata, _ = client.exchange_frames(encode_request(METHOD_GET_SERVER_MAP))
+    assert code == SUCCESS, metadata
+    founding_id = decode_message(metadata).get(FOUNDING_ID_FIELD)
+    return struct.pack("<Q", founding_id) if founding_id else b""
+
+
+def encode_write(server_id, volume_id, epoch, generation, founding_suffix):
     """Returns the frame that writes NEW_BLOCK to the volume's first block."""
     metadata = (
         # The header: chunk 0, no range to read and no layers to read.
@@ -145,13 +172,15 @@ def encode_write(server_id, volume_id, epoch, generation):
         + struct.pack("<IQIH", 0, 0, 0, 1)
         + EXTENT.pack(0, 1, CONTENT_DATA, generation, HIGH_SEQUENCE)
         + struct.pack("<I", compute_crc32c(NEW_BLOCK))
+        + founding_suffix
     )
     return encode_request(METHOD_WRITE_BLOCKS, metadata, NEW_BLOCK)
 
 
 def send_write(cluster, server, **header_fields):
     """Returns the error code of the server's reply."""
-    frame = encode_write(server["id"], **header_fields)
+    founding_suffix = fetch_founding_suffix(cluster, server)
+    frame = encode_write(server["id"], founding_suffix=founding_suffix, **header_fields)
     return call_as_role(cluster, server["address"], "client", frame)
 
 
@@ -160,6 +189,7 @@ def read_replica(cluster, server, name="disk"):
     volume = cluster.query_json("volume", "info", name)
     epoch = cluster.get_status()["epoch"]
     image = bytearray(volume["size_bytes"])
+    founding_suffix = fetch_founding_suffix(cluster, server)
     with WireClient(server["address"]) as client:
         assert client.authenticate_caller(read_credential(cluster, "client"))
         for chunk_index in range(len(image) // CHUNK_BYTES):
@@ -170,7 +200,7 @@ def read_replica(cluster, server, name="disk"):
                 *(0, CHUNK_BYTES // BLOCK_BYTES, 1, 0, 0),
             )
             code, metadata, data = client.exchange_frames(
-                encode_request(METHOD_READ_BLOCKS, request)
+                encode_request(METHOD_READ_BLOCKS, request + founding_suffix)
             )
             assert code == SUCCESS, metadata
             (extent_count,) = BLOCK_REPLY.unpack_from(metadata)
