@@ -8,6 +8,6 @@ Found by a model, while it read the other uses of a missing directory for [DATA-
 
 **Fix.** A complete backup always has its pin. If that is missing, its deletion does not release the template.
 
-**Cost.** A template whose last pin was lost is never freed. The loss of another backup's pin alone is [DATA-341](bug-data-341-lost-pin-releases-template.md).
+**Cost.** A template whose last pin was lost is never freed. The fix of [DATA-341](bug-data-341-lost-pin-releases-template.md) replaced this rule, and has no such cost.
 
 **Test.** `test_deletion_keeps_a_template_whose_pins_are_missing`.

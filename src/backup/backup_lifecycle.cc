@@ -4,7 +4,9 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <charconv>
 #include <chrono>
+#include <set>
 
 #include "backup/backup_damage.h"
 #include "backup/task_pipeline.h"
@@ -109,6 +111,12 @@ Result<void> check_objects(const Repository& repository, const StoredBackup& bac
   });
 }
 
+Result<bool> has_pins(const Repository& repository, BackupId id) {
+  return repository.get_store().list_keys(get_pin_prefix(id), 1).map([](const auto& pins) {
+    return !pins.empty();
+  });
+}
+
 /// Deletes the pin of backup `id`, and then releases the template, if `record` names one.
 Result<void> delete_pin(const Repository& repository, BackupId id, const std::string& record) {
   const Result<BackupId> template_id = BackupId::parse_text(record);
@@ -143,8 +151,15 @@ Result<void> unlink_if_unused(const Repository& repository, BackupId id,
     if (!is_unused) {
       return Result<void>();
     }
-    return store.delete_object(begin_key).and_then(
-        [&] { return is_full ? delete_pin(repository, id, *begin) : Result<void>(); });
+    return store.delete_object(begin_key).and_then([&] {
+      if (!is_full || begin->empty()) {
+        return Result<void>();
+      }
+      // The users of a template that has lost its manifest need its own template too.
+      return has_pins(repository, id).and_then([&](bool is_pinned) {
+        return is_pinned ? Result<void>() : delete_pin(repository, id, *begin);
+      });
+    });
   });
 }
 
@@ -160,6 +175,44 @@ Result<void> delete_objects(ObjectStore& store, const std::vector<std::string>& 
       keys,
       [&](const std::string& key) { return store.delete_object(key).map([] { return true; }); },
       [](bool /*is_deleted*/) { return Result<void>(); });
+}
+
+/// Returns whether a begin record names the template, which shows a use whose pin the target has
+/// lost.
+Result<bool> is_template_referenced(const Repository& repository, BackupId template_id) {
+  ObjectStore& store = repository.get_store();
+  const auto pins = store.list_keys(kPinPrefix, ObjectStore::kAllKeys);
+  const Result<BackupListing> listing =
+      pins.and_then([&](const auto& /*keys*/) { return repository.list_records({}); });
+  if (!listing) {
+    return forward_error(listing);
+  }
+  KeySet pinned_ids;
+  for (const std::string& pin : *pins) {
+    pinned_ids.insert(pin.substr(pin.rfind('/') + 1));
+  }
+  // A backup has at most one template, and a higher sequence than that.
+  std::vector<std::string> begin_keys;
+  for (const auto& [id, records] : *listing) {
+    if (records.has_begin && id.sequence > template_id.sequence &&
+        !pinned_ids.contains(id.format_text())) {
+      begin_keys.push_back(get_record_key(id, Kind::kBegin));
+    }
+  }
+  const auto names_template = [&](const std::string& key) -> Result<bool> {
+    const Result<std::string> begin = store.get_object(key, {});
+    if (!begin && begin.error().code != ErrorCode::kNotFound) {
+      return forward_error(begin);
+    }
+    return begin && *begin == template_id.format_text();
+  };
+  bool is_referenced = false;
+  return process_in_parallel(begin_keys, names_template,
+                             [&](bool is_match) {
+                               is_referenced |= is_match;
+                               return Result<void>();
+                             })
+      .map([&] { return is_referenced; });
 }
 
 /// Adds the packs of the backup's own family that it refers to.
@@ -200,21 +253,46 @@ Result<void> delete_records(const Repository& repository, BackupId id, BackupRec
   if (!tombstone && tombstone.error().code != ErrorCode::kNotFound) {
     return forward_error(tombstone);
   }
-  std::string template_id = tombstone.value_or("");
-  // A pin outlives its manifest. If the target has lost it, it may have lost the template's others.
-  if (const auto parsed = BackupId::parse_text(template_id); parsed && records.has_manifest) {
-    const Result<std::string> pin =
-        store.get_object(get_pin_prefix(*parsed) + id.format_text(), {});
-    if (!pin && pin.error().code != ErrorCode::kNotFound) {
-      return forward_error(pin);
-    }
-    if (!pin && repository.has_record(id, Kind::kManifest).value_or(true)) {
-      template_id.clear();
+  return delete_objects(store, records.keys)
+      .and_then([&] { return delete_pin(repository, id, tombstone.value_or("")); })
+      .and_then([&] { return store.delete_object(tombstone_key); });
+}
+
+/// Sorts after the packs of backup `id`, and before those of its family's later backups.
+std::string get_later_pack_prefix(BackupId id) {
+  return fmt::format("{}{:016x}", get_pack_prefix(id.family), id.sequence + 1);
+}
+
+/// Returns the templates that have pins but no begin record, which a lost record causes. It
+/// examines the backups of `listing` and the writers of `pack_keys`.
+Result<std::set<BackupId>> find_pinned_templates(const Repository& repository, std::uint64_t family,
+                                                 const BackupListing& listing,
+                                                 const std::vector<std::string>& pack_keys) {
+  std::set<BackupId> ids;
+  for (const std::string& key : pack_keys) {
+    BackupId id{family, 0};
+    std::from_chars(key.data() + get_pack_prefix(family).size(), key.data() + key.size(),
+                    id.sequence, 16);
+    ids.insert(id);
+  }
+  for (const auto& [id, records] : listing) {
+    if (records.has_begin) {
+      ids.erase(id);
+    } else {
+      ids.insert(id);
     }
   }
-  return delete_objects(store, records.keys)
-      .and_then([&] { return delete_pin(repository, id, template_id); })
-      .and_then([&] { return store.delete_object(tombstone_key); });
+  std::set<BackupId> pinned_ids;
+  for (const BackupId id : ids) {
+    const Result<bool> is_pinned = has_pins(repository, id);
+    if (!is_pinned) {
+      return forward_error(is_pinned);
+    }
+    if (*is_pinned) {
+      pinned_ids.insert(id);
+    }
+  }
+  return pinned_ids;
 }
 
 Result<bool> collect_once(const Repository& repository, std::uint64_t family) {
@@ -238,7 +316,7 @@ Result<bool> collect_once(const Repository& repository, std::uint64_t family) {
     if (result && records.has_begin) {
       result = mark_packs(repository, id, visited_nodes, live_packs);
       if (get_error_code(result) == ErrorCode::kCorrupted) {
-        first_collectable_key = fmt::format("{}{:016x}", get_pack_prefix(family), id.sequence + 1);
+        first_collectable_key = get_later_pack_prefix(id);
         result = {};
       }
     }
@@ -247,10 +325,20 @@ Result<bool> collect_once(const Repository& repository, std::uint64_t family) {
     return key < first_collectable_key ||
            live_packs.contains(absl::StripSuffix(key, kSuspectSuffix));
   });
-  result = result.and_then([&] { return delete_objects(store, *packs); });
+  const Result<std::set<BackupId>> pinned_ids =
+      result.and_then([&] { return find_pinned_templates(repository, family, *listing, *packs); });
+  if (!pinned_ids) {
+    return forward_error(pinned_ids);
+  }
+  if (!pinned_ids->empty()) {
+    // Such a template may lack its manifest, so its index is unknown too.
+    first_collectable_key = get_later_pack_prefix(*pinned_ids->rbegin());
+    std::erase_if(*packs, [&](const std::string& key) { return key < first_collectable_key; });
+  }
+  result = delete_objects(store, *packs);
   for (const auto& entry : *listing) {
     // A page of the listing may end between the records of a backup that is just being written.
-    if (result && !entry.second.has_begin) {
+    if (result && !entry.second.has_begin && !pinned_ids->contains(entry.first)) {
       result = repository.has_record(entry.first, Kind::kBegin).and_then([&](bool has_begin) {
         return has_begin ? Result<void>() : delete_records(repository, entry.first, entry.second);
       });
@@ -306,6 +394,21 @@ Result<void> verify_records(const Repository& repository, const StoredBackup& ba
       .and_then([&] { return verify_template_records(repository, backup); });
 }
 
+Result<void> check_not_referenced(const Repository& repository, BackupId id) {
+  return has_pins(repository, id)
+      .and_then(
+          [&](bool is_pinned) { return is_pinned ? true : is_template_referenced(repository, id); })
+      .and_then([&](bool is_referenced) -> Result<void> {
+        if (is_referenced) {
+          return make_error(ErrorCode::kFailedPrecondition,
+                            "backup {} is a template that the backups of clones need; delete those "
+                            "first, which {} lists",
+                            id.format_text(), get_pin_prefix(id));
+        }
+        return {};
+      });
+}
+
 Result<void> unlink_backup(const Repository& repository, BackupId id) {
   return unlink_if_unused(repository, id, [] { return Result<bool>(true); });
 }
@@ -323,11 +426,7 @@ Result<void> abort_pending_backups(const Repository& repository, const BackupLis
 }
 
 Result<void> release_template(const Repository& repository, BackupId id) {
-  const auto is_unpinned = [&] {
-    return repository.get_store().list_keys(get_pin_prefix(id), 1).map([](const auto& pins) {
-      return pins.empty();
-    });
-  };
+  const auto is_unpinned = [&] { return has_pins(repository, id).map(std::logical_not()); };
   return is_unpinned().and_then([&](bool is_unused) -> Result<void> {
     if (!is_unused) {
       return {};
@@ -335,8 +434,15 @@ Result<void> release_template(const Repository& repository, BackupId id) {
     // The id is from a record that is not authenticated.
     const Result<StoredBackup> backup = repository.read_manifest(id);
     if (!backup || !backup->manifest.is_template()) {
-      return backup || backup.error().code == ErrorCode::kNotFound ? Result<void>()
-                                                                   : forward_error(backup);
+      // An operator can delete a template whose manifest is damaged.
+      const std::optional<ErrorCode> code = get_error_code(backup);
+      return !code || code == ErrorCode::kNotFound || code == ErrorCode::kCorrupted
+                 ? Result<void>()
+                 : forward_error(backup);
+    }
+    if (const Result<bool> is_referenced = is_template_referenced(repository, id);
+        is_referenced.value_or(true)) {
+      return is_referenced.map([](bool /*is_referenced*/) {});
     }
     return unlink_if_unused(repository, id, is_unpinned)
         .and_then([&] { return collect_garbage(repository, id.family); })

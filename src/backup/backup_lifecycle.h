@@ -29,6 +29,9 @@ Result<StoredBackup> write_backup(const Repository& repository, std::uint64_t fa
 /// Fails with kCorrupted unless the records that keep the backup's template are intact.
 Result<void> verify_records(const Repository& repository, const StoredBackup& backup);
 
+/// Fails with kFailedPrecondition if another backup uses `id` as its template. Reads no manifest.
+Result<void> check_not_referenced(const Repository& repository, BackupId id);
+
 /// Ends the listing of a complete or pending backup. collect_garbage frees its space.
 Result<void> unlink_backup(const Repository& repository, BackupId id);
 

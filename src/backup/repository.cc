@@ -133,7 +133,7 @@ std::string get_pack_key(const proto::FrameLocation& frame) {
 }
 
 std::string get_pin_prefix(BackupId template_id) {
-  return fmt::format("pins/{}/", template_id.format_text());
+  return fmt::format("{}{}/", kPinPrefix, template_id.format_text());
 }
 
 Result<Repository> Repository::open_target(const ObjectStoreOptions& options,

@@ -66,6 +66,7 @@ std::string get_record_key(BackupId id, BackupRecordKind kind);
 std::string get_pack_prefix(std::uint64_t family);
 std::string get_pack_key(const proto::FrameLocation& frame);
 std::string get_pin_prefix(BackupId template_id);
+inline constexpr const char* kPinPrefix = "pins/";
 /// Follows the key of a pack in which a read has found a damaged frame.
 inline constexpr const char* kSuspectSuffix = ".suspect";
 

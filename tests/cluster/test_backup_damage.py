@@ -109,6 +109,61 @@ def test_deletion_keeps_a_template_whose_pins_are_missing(target):
     target.check_restore(kept_id, image.contents)
 
 
+def test_deletion_keeps_a_template_whose_other_pin_was_lost(target):
+    """DATA-341."""
+    image = ModelVolume.create_random(target.cluster, "debian", MIB)
+    origin = image.take_snapshot()
+    clones = [image.create_clone(origin, f"vm-{index}") for index in range(2)]
+    deleted_id, kept_id = (target.create_backup(clone.name)["id"] for clone in clones)
+    next(target.path.glob(f"pins/*/{kept_id}")).unlink()
+
+    target.run_command("delete", deleted_id)
+
+    target.check_restore(kept_id, image.contents)
+    target.run_command("delete", kept_id)
+    assert list(target.path.glob("packs/*/*")) == []
+
+
+def back_up_clones(target):
+    """Returns the origin, the ids of two clones' backups, and the id of their template."""
+    image = ModelVolume.create_random(target.cluster, "debian", MIB)
+    origin = image.take_snapshot()
+    clones = [image.create_clone(origin, f"vm-{index}") for index in range(2)]
+    backup_ids = [target.create_backup(clone.name)["id"] for clone in clones]
+    (pin_directory,) = (target.path / "pins").iterdir()
+    return image, backup_ids, pin_directory.name
+
+
+@pytest.mark.parametrize("pattern", ["manifest", "begin", "*"])
+def test_collection_keeps_a_pinned_template_that_has_lost_records(target, pattern):
+    """DATA-380."""
+    image, backup_ids, template_id = back_up_clones(target)
+    for path in list(target.path.glob(f"backups/{template_id.replace('-', '/')}.{pattern}")):
+        path.unlink()
+
+    target.create_backup("vm-0")
+    target.run_command("delete", target.create_backup("debian")["id"])
+
+    for backup_id in backup_ids:
+        target.check_restore(backup_id, image.contents)
+
+
+def test_deletion_refuses_a_pinned_template_with_a_damaged_manifest(target):
+    """DATA-381."""
+    image, backup_ids, template_id = back_up_clones(target)
+    path = get_begin_path(target, template_id).with_suffix(".manifest")
+    path.write_bytes(path.read_bytes()[:-1])
+
+    error = target.cluster.run_refused("backup", "delete", template_id, "--from", TARGET)
+
+    assert "is a template" in error
+    for backup_id in backup_ids:
+        target.check_restore(backup_id, image.contents)
+        target.run_command("delete", backup_id)
+    target.run_command("delete", template_id)
+    assert list(target.path.glob("packs/*/*")) == []
+
+
 def test_job_writes_nothing_below_a_bare_mount_point(target):
     cluster = target.cluster
     volume = ModelVolume.create_random(cluster, "vm", MIB)

@@ -146,10 +146,13 @@ Result<void> unlink_listed_backup(const Repository& repository, const proto::Bac
   if (backup) {
     // Without it, the next backup is merely larger.
     std::ignore = write_bridge(repository, *backup);
-  }
-  // Its manifest may be damaged or unreadable.
-  if (get_error_code(backup) != ErrorCode::kNotFound) {
     return unlink_backup(repository, id);
+  }
+  // Its manifest may be damaged or unreadable, and then it may be a template.
+  if (backup.error().code != ErrorCode::kNotFound) {
+    return check_not_referenced(repository, id).and_then([&] {
+      return unlink_backup(repository, id);
+    });
   }
   // An earlier attempt may have unlinked it.
   return job.attempt() > 1 ? Result<void>() : forward_error(backup);
