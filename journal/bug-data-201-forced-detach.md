@@ -18,3 +18,9 @@
 | A refused connection counts as a fence | A firewall refuses too, and a killed server may resume without the monitors. |
 
 A gateway that restarts, and the standby of a migration, still take over without the check. They continue the same guest, and must serve while two servers are down.
+
+**First attempt.** It checked the fence only for a volume without a holder. An independent test, run by a model, then failed an `attach --force`,
+which had made its gateway the holder. That gateway resumed the export as after a restart, so a plain attach there, or `attach --migrate` elsewhere,
+succeeded while the old holder wrote. Both now wait for the fence while no attach command has succeeded for the holder's export
+(`test_attach_after_a_failed_forced_attach_waits_for_a_fenced_quorum`). The gateway still resumes that export, because a detach needs it,
+so a client that ignores the failure and takes the address from `volume info` is served before the fence is complete.

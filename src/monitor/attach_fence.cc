@@ -9,6 +9,7 @@
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/catalog/attachments.h"
+#include "monitor/catalog/export_sessions.h"
 #include "monitor/catalog/volume_record.h"
 
 namespace kobalt {
@@ -54,6 +55,13 @@ Result<void> check_takeover_fence(Leader& leader, const proto::VolumeRecord& vol
   });
 }
 
+/// Returns whether no attach command has succeeded for the holder's export. A forced attach that
+/// fails leaves this state, and the gateway then resumes the export by itself.
+bool has_unclaimed_holder(const proto::VolumeRecord& volume) {
+  const proto::ExportRecord* record = find_export_session(volume, volume.holder());
+  return record != nullptr && record->is_unclaimed() && volume.standby().empty();
+}
+
 }  // namespace
 
 Result<void> check_fence_possible(Leader& leader, const ChangeDraft& draft,
@@ -83,8 +91,19 @@ Result<void> check_join_fenced(Leader& leader, const ChangeDraft& draft,
                                const proto::SharingRequest& request) {
   const Result<proto::VolumeRecord> volume =
       load_volume(draft, request.name(), request.volume_id());
-  return volume && volume->holder().empty() ? check_takeover_fence(leader, *volume)
-                                            : Result<void>();
+  return volume && (volume->holder().empty() || has_unclaimed_holder(*volume))
+             ? check_takeover_fence(leader, *volume)
+             : Result<void>();
+}
+
+Result<void> check_claim_fenced(Leader& leader, const ChangeDraft& draft,
+                                const proto::OpenExportRequest& request) {
+  const proto::VolumeRecord* volume = draft.find_volume(request.volume_id());
+  // Only an attach command sets tcp_address. A gateway that resumes its export leaves it unset.
+  const bool is_claim = volume != nullptr && request.settings().has_tcp_address() &&
+                        volume->holder() == request.gateway().name() &&
+                        has_unclaimed_holder(*volume);
+  return is_claim ? check_takeover_fence(leader, *volume) : Result<void>();
 }
 
 void distribute_fence(Leader& leader, proto::AttachMode mode, proto::AttachVolumeReply reply,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "monitor/leader.h"
+#include "protocol/messages/gateway.pb.h"
 #include "protocol/messages/volume.pb.h"
 
 namespace kobalt {
@@ -15,9 +16,13 @@ namespace kobalt {
 Result<void> check_fence_possible(Leader& leader, const ChangeDraft& draft,
                                   const proto::AttachVolumeRequest& request);
 
-/// The same for a gateway that joins a volume without a holder.
+/// The same for a gateway that joins a volume with no holder, or one whose attach has failed.
 Result<void> check_join_fenced(Leader& leader, const ChangeDraft& draft,
                                const proto::SharingRequest& request);
+
+/// The same for an attach command on the gateway that a failed attach has made the holder.
+Result<void> check_claim_fenced(Leader& leader, const ChangeDraft& draft,
+                                const proto::OpenExportRequest& request);
 
 /// Tells the servers of the committed generation in `reply` where that is needed, and completes the
 /// reply. `callback` may run inside the call.

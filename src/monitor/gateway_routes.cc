@@ -26,10 +26,12 @@ Result<void> record_contact(Leader& leader, const proto::GatewayIdentity& gatewa
 
 Result<proto::OpenExportReply> handle_open(Leader& leader, ChangeDraft& draft,
                                            const proto::OpenExportRequest& request) {
-  return record_contact(leader, request.gateway(), {}).and_then([&] {
-    return open_export(draft, leader.get_leases(), leader.get_gateways(), request,
-                       leader.get_time());
-  });
+  return record_contact(leader, request.gateway(), {})
+      .and_then([&] { return check_claim_fenced(leader, draft, request); })
+      .and_then([&] {
+        return open_export(draft, leader.get_leases(), leader.get_gateways(), request,
+                           leader.get_time());
+      });
 }
 
 void handle_snapshot_open(Leader& leader, proto::SnapshotAttachmentRequest request,

@@ -8,6 +8,7 @@ from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, TIMEOUT_SECONDS
 from gateway_support import SECOND_GATEWAY
 from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, read_range, write_range
 
+THIRD_GATEWAY = ("--gateway", "gateway-3")
 FORCED_DETACH = ("volume", "detach", "disk", "--gateway", "gateway-1", "--force")
 
 
@@ -57,3 +58,29 @@ def test_volume_of_a_machine_that_is_off_is_attached_without_a_fenced_quorum(clu
     uri = cluster.attach_volume("disk", *SECOND_GATEWAY)
     cluster.resume_processes(*names)
     assert read_range(connect_nbd(uri), 0, BLOCK_BYTES) == OLD_BLOCK
+
+
+@pytest.mark.parametrize("attach_options", [SECOND_GATEWAY, (*THIRD_GATEWAY, "--migrate")])
+def test_attach_after_a_failed_forced_attach_waits_for_a_fenced_quorum(
+    start_cluster, attach_options
+):
+    cluster = start_cluster(
+        servers=5, disks=1, disk_size="128M", partitions=16, gateways=3, rebuild_delay="1h"
+    )
+    handle, names = pause_holder_with_two_replicas(cluster)
+    with cluster.start_kobalt("volume", "attach", "disk", *SECOND_GATEWAY, "--force") as forced:
+        wait_until(
+            lambda: cluster.query_json("volume", "info", "disk")["holder"] == "gateway-2",
+            "the forced attach is committed",
+        )
+        # The restart ends the forced attach before its timeout.
+        forced.kill()
+        cluster.kill_processes("gateway-2")
+    cluster.start_processes("gateway-2")
+    with cluster.start_kobalt("volume", "attach", "disk", *attach_options) as attach:
+        check_command_waits(attach)
+        cluster.resume_processes(names[0])
+        assert attach.wait(TIMEOUT_SECONDS) == 0
+    cluster.resume_processes("gateway-1", names[1])
+    with pytest.raises(nbd.Error):
+        write_range(handle, 0, NEW_BLOCK)
