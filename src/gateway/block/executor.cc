@@ -40,11 +40,7 @@ void Executor::submit_request(RequestSource& source, const GuestRequest& request
                 .payload = std::move(payload),
                 .reader_id = source.get_reader_id(),
                 .sequence_number = submitted_count_++};
-  for (Operation& orphan : orphans_) {
-    orphan.is_superseded |=
-        has_overlap(ByteRange{orphan.request.offset_bytes, orphan.request.size_bytes},
-                    ByteRange{request.offset_bytes, request.size_bytes});
-  }
+  supersede_orphans(request);
   if (is_repeated && request.is_mutation()) {
     operation->write_id = repeated_writes_.add_write({request.offset_bytes, request.size_bytes});
   }
@@ -54,6 +50,14 @@ void Executor::submit_request(RequestSource& source, const GuestRequest& request
   }
   running_operations_.splice(running_operations_.end(), free_operations_, operation);
   start_operation(operation);
+}
+
+void Executor::supersede_orphans(const GuestRequest& request) {
+  for (Operation& orphan : orphans_) {
+    orphan.is_superseded |=
+        has_overlap(ByteRange{orphan.request.offset_bytes, orphan.request.size_bytes},
+                    ByteRange{request.offset_bytes, request.size_bytes});
+  }
 }
 
 void Executor::remove_source(const RequestSource& source) {
@@ -290,6 +294,8 @@ void Executor::start_held_operations() {
   for (auto next = held_operations_.begin(); next != held_operations_.end();) {
     const auto operation = next++;
     if (!must_hold(*operation)) {
+      // A discard may have become an orphan since submit_request.
+      supersede_orphans(operation->request);
       running_operations_.splice(running_operations_.end(), held_operations_, operation);
       start_operation(operation);
     }

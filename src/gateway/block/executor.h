@@ -145,6 +145,7 @@ class Executor {
   void write_parts(OperationIterator operation, std::uint64_t offset_bytes, const Buffer& data);
   void finish_part(OperationIterator operation, ByteRange part, Result<void> result);
   void start_held_operations();
+  void supersede_orphans(const GuestRequest& request);
   void schedule_cancellation();
   void cancel_orphaned_reads();
 

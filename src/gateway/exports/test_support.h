@@ -42,6 +42,20 @@ class MemoryVolume final : public Volume {
     ++discard_count;
     write_data(offset_bytes, Buffer::allocate_zeroed(size_bytes), std::move(callback));
   }
+  void discard_observed_range(ByteRange range, const DiscardObserver& observer,
+                              Callback<void> callback) override {
+    if (!defers_discards) {
+      Volume::discard_observed_range(range, observer, std::move(callback));
+      return;
+    }
+    queue_operation(std::move(callback), [=, this]() -> Result<void> {
+      if (observer.begin_piece(range) != DiscardObserver::Action::kWrite) {
+        return make_error(ErrorCode::kFailedPrecondition, "the discard was abandoned");
+      }
+      contents.replace(range.offset_bytes, range.size_bytes, range.size_bytes, '\0');
+      return {};
+    });
+  }
   void get_allocation(std::uint64_t /*offset_bytes*/, std::uint64_t size_bytes,
                       Callback<std::vector<AllocationExtent>> callback) override {
     queue_operation(std::move(callback), [=] {
@@ -69,6 +83,8 @@ class MemoryVolume final : public Volume {
   bool has_lease = true;
   Generation other_writer_generation = 0;
   int discard_count = 0;
+  /// A discard begins its piece only when the test completes it, as after a stalled earlier chunk.
+  bool defers_discards = false;
 
  private:
   template <typename T, typename Function>

@@ -793,6 +793,21 @@ TEST_F(NbdServerTest, RepeatedZerosPrecedeNewWriteOfTheirLastPiece) {
   EXPECT_EQ(volume.contents.substr(kZeroBytes - 1, 2), "ab");
 }
 
+TEST_F(NbdServerTest, OrphanedRepeatedTrimDoesNotRevertAHeldWrite) {
+  volume.defers_discards = true;
+  SavedConnection saved = make_saved_connection(encode_command(Command::kTrim, kBlockBytes));
+  saved.session.set_repeated_request_count(1);
+  resume_connections(std::move(saved));
+  TestClient& other = open_session();
+  other.send_write(0, "a");
+  ASSERT_EQ(volume.pending_operations.size(), 1U);
+  clients.front().deliver_close();
+  scheduler.run_for(MemoryPool::kWaitTimeout);
+  complete_requests();
+  EXPECT_EQ(other.receive_simple_reply(), ErrorValue::kSuccess);
+  EXPECT_EQ(volume.contents[0], 'a');
+}
+
 TEST_F(NbdServerTest, ResumedConnectionsKeepTheOrderOfTheirCloses) {
   SavedConnection reader = make_saved_connection(encode_command(Command::kRead, 3));
   SavedConnection third = make_saved_connection(encode_command(Command::kWrite, 1) + "c");
@@ -840,6 +855,34 @@ TEST_F(NbdServerTest, TcpWriteNeedsOneProbeBesideAnyNumberOfUnixWrites) {
   acknowledged_bytes = 1;
   complete_requests();
   EXPECT_EQ(volume.contents[0], 'a');
+}
+
+TEST_F(NbdServerTest, TcpWriteNeedsNoProbeAfterUnixRequestsToOtherChunks) {
+  TestClient& local = open_session();
+  client_id.clear_process();
+  resume_connections(make_saved_connection("", [] { return OutputProgress(); }));
+  // The first write is the only one to its chunk, and leaves the list of exact ranges.
+  for (std::size_t index = 0; index <= 2 * kSmallRequestLimit; ++index) {
+    local.send_write(index == 0 ? kChunkBytes : 2 * kChunkBytes, "b");
+    volume.complete_all();
+    local.receive_simple_reply();
+  }
+  clients.back().send_write(kChunkBytes - 1, "a");
+  clients.back().send_write(kChunkBytes, "a");
+  complete_requests();
+  EXPECT_EQ(volume.contents.substr(kChunkBytes - 1, 2), "ab");
+}
+
+TEST(OvertakingRequestsTest, RequestBeyondTheChunkLimitCoversTheVolumeUntilItIsConfirmed) {
+  OvertakingRequests requests;
+  requests.add_request(OvertakingRequests::kWholeVolume, {.transmitted_bytes = 5});
+  for (std::size_t index = 0; index < 2 * kSmallRequestLimit; ++index) {
+    requests.add_request({0, 1}, {.transmitted_bytes = 7});
+  }
+  EXPECT_EQ(requests.find_confirmation_bytes({kChunkBytes, 1}, {}), 6U);
+  EXPECT_EQ(requests.find_confirmation_bytes({1, 1}, {.acknowledged_bytes = 7}), 8U);
+  EXPECT_EQ(requests.find_confirmation_bytes({1, 1}, {.acknowledged_bytes = 8}), 0U);
+  EXPECT_TRUE(requests.is_empty());
 }
 
 TEST_F(NbdServerTest, DelayedWriteOfADeadTcpClientDoesNotFollowAUnixRead) {
