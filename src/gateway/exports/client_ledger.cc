@@ -87,6 +87,10 @@ Result<void> ClientLedger::admit_client(const proto::ClientId& client) {
     record = clients.add_processes();
     *record->mutable_process() = client.process();
     record->set_keeps_sockets(host_.keeps_sockets(client.process()));
+    // Its explicit disconnect does not imply that its own clients have ended.
+    if (host_.is_export_proxy(client.process())) {
+      clients.set_has_indirect_client(true);
+    }
   }
   record->set_connection_count(record->connection_count() + 1);
   // A process that reconnects by itself has not passed its earlier connections on.
@@ -158,7 +162,8 @@ void ClientLedger::forget_exited_processes() {
     const bool is_proven = record.keeps_sockets() || is_mutated("token_ignore_passed_socket");
     const bool has_ended =
         (is_proven || record.open_count() == 0) && !host_.is_running(record.process());
-    if (has_ended && !is_proven) {
+    // vhost-user passes descriptors, so no byte relay can carry it.
+    if (has_ended && !is_proven && state_.record().protocol() != proto::PROTOCOL_VHOST_USER) {
       state_.mutable_clients()->set_has_indirect_client(true);
     }
     return has_ended;

@@ -51,6 +51,10 @@ class GatewayHost {
   [[nodiscard]] virtual bool keeps_sockets(const proto::ProcessId& /*process*/) const {
     return false;
   }
+  /// Returns whether the process is a program that exports the volume to clients of its own.
+  [[nodiscard]] virtual bool is_export_proxy(const proto::ProcessId& /*process*/) const {
+    return false;
+  }
   /// Returns whether the process started before the runtime directory was created.
   [[nodiscard]] virtual bool predates_directory(const proto::ProcessId& process) const = 0;
 

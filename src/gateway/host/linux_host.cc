@@ -8,6 +8,8 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <system_error>
 
@@ -59,6 +61,16 @@ Result<void> check_no_legacy_address(const std::filesystem::path& state_director
     }
   }
   return {};
+}
+
+/// Returns the process's comm, which it can change, and the file name of its executable, which
+/// another user cannot read. A name that cannot be read is empty.
+std::array<std::string, 2> read_program_names(const proto::ProcessId& process) {
+  const std::filesystem::path directory = fmt::format("/proc/{}", process.pid());
+  const std::string comm = read_text_file(directory / "comm").value_or("");
+  std::error_code error;
+  return {comm.substr(0, comm.find('\n')),
+          std::filesystem::read_symlink(directory / "exe", error).filename().string()};
 }
 
 }  // namespace
@@ -265,11 +277,19 @@ bool LinuxHost::is_running(const proto::ProcessId& process) const {
 }
 
 bool LinuxHost::keeps_sockets(const proto::ProcessId& process) const {
-  const std::string name = read_text_file(fmt::format("/proc/{}/comm", process.pid())).value_or("");
-  const bool is_qemu = name.starts_with("qemu-system-") || name.starts_with("qemu-kvm") ||
-                       name == "qemu-img\n" || name == "qemu-io\n";
+  const bool is_qemu = std::ranges::any_of(read_program_names(process), [](std::string_view name) {
+    return name.starts_with("qemu-system-") || name.starts_with("qemu-kvm") || name == "kvm" ||
+           name == "qemu-img" || name == "qemu-io";
+  });
   // In this order, because another process may have got the pid.
   return is_qemu && is_running(process);
+}
+
+bool LinuxHost::is_export_proxy(const proto::ProcessId& process) const {
+  return std::ranges::any_of(read_program_names(process), [](std::string_view name) {
+    // The kernel truncates the comm of qemu-storage-daemon.
+    return name == "qemu-nbd" || name.starts_with("qemu-storage-") || name == "nbdkit";
+  });
 }
 
 bool LinuxHost::predates_directory(const proto::ProcessId& process) const {

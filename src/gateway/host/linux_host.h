@@ -43,6 +43,7 @@ class LinuxHost final : public GatewayHost {
   void mark_duplicate() override;
   [[nodiscard]] bool is_running(const proto::ProcessId& process) const override;
   [[nodiscard]] bool keeps_sockets(const proto::ProcessId& process) const override;
+  [[nodiscard]] bool is_export_proxy(const proto::ProcessId& process) const override;
   [[nodiscard]] bool predates_directory(const proto::ProcessId& process) const override;
   std::uint64_t generate_secret() override;
 
