@@ -14,3 +14,13 @@ count. A policy reads the data that replaces a backup before it deletes that. [T
 
 **What failed.** The random test first had a policy for an image and one for its clone. It steps a job by holding its key file, so the image's
 waiting job kept the lock that the clone needed to store the template. That was the test's deadlock, and it now uses two unrelated volumes.
+
+**First attempt.** It counted only missing objects and frames that do not decrypt. An independent review, run by a model, flipped a bit below MinIO, which has checksums and
+then aborts the request. `verify` failed with `unavailable` and recorded nothing, and the next backup shared the pack and did not restore. The first guide even advised `verify` only for storage without checksums.
+
+Now `PackCheckingStore` reports a pack as damaged if its read fails twice, and another pack is readable after each failure. One failure and one probe are not enough, because an outage may end between them.
+The probe is a pack, since an outage may spare the small objects. The whole pack counts as lost: a restore's request spans the unused bytes between two frames, and each failed read takes 6 s on S3.
+So a backup that needs only a readable part of the pack is unlisted although it restores, and a policy now reads the successor of a damaged backup too before it deletes that.
+Heavy throttling, or an outage of a part of the storage, can still look like damage, and unlists a backup until its next check. A queued restore survived those in 0.3.0, so only its last attempt concludes damage from `unavailable`.
+A read during an outage now fails after 12 s instead of 6 s.
+Tests: `test_backup_read_errors.py` and `PackCheckingStoreTest`.

@@ -13,3 +13,7 @@ A restore that loses the race with a deletion, or cannot write its hold, fails w
 **Cost.** Two requests per restore, and a listing per expiry.
 
 **Test.** `test_policy_keeps_a_backup_until_its_restore_has_ended`, in the same and in another cluster.
+
+**First attempt.** A restore that failed during an outage of the target could not delete its hold, and its own cluster's policy then kept the backup for 7 days. An independent review, run by a model, found that.
+Each backup job now asks the leader about the job of each hold in its family, and deletes the holds of finished jobs. The leader remembers 500 jobs, so the 7 days remain the limit for an older one.
+Test: `test_policy_deletes_the_hold_of_a_restore_that_failed_during_an_outage`.

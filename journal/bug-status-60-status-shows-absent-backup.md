@@ -13,3 +13,7 @@ It does not see another cluster's deletions.
 **Cost.** The end of such a job searches the volumes for the id.
 
 **Tests.** `test_policy_backs_up_again_after_a_deletion_and_for_a_new_target`, and `BackupRecordsTest`.
+
+**First attempt.** The leader cleared only the id that the job named. An independent review, run by a model, verified an earlier backup that shared a lost pack with the latest:
+both left the list, but the status kept the age and the policy waited. An attempt now reports each backup that its assessments have found damaged, in the `expiry` of its last report, which is not stored
+and which earlier leaders ignore. Clearing every id of the family would have needed no report, but would have dropped the age of an intact backup. Tests: `test_backup_damage_status.py`.

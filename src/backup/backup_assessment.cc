@@ -1,5 +1,6 @@
 #include "backup/backup_assessment.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -8,15 +9,25 @@
 
 namespace kobalt {
 
-Result<std::vector<StoredBackup>> assess_backups(const Repository& repository,
-                                                 std::uint64_t family) {
+Result<std::vector<StoredBackup>> assess_backups(const Repository& repository, std::uint64_t family,
+                                                 std::set<BackupId>* damaged_ids) {
   std::vector<StoredBackup> backups;
+  std::set<BackupId> unlisted_ids;
   Result<void> result = repository.list_records(family).and_then([&](const BackupListing& listing) {
-    return visit_backups(repository, listing, [&](Result<StoredBackup> backup) {
-      if (backup) {
-        backups.push_back(std::move(*backup));
-      }
-    });
+    return visit_backups(repository, listing,
+                         [&](Result<StoredBackup> backup) {
+                           if (backup) {
+                             backups.push_back(std::move(*backup));
+                           }
+                         })
+        .map([&] {
+          for (const auto& [id, records] : listing) {
+            if (records.is_complete() &&
+                !std::ranges::binary_search(backups, id, {}, &StoredBackup::id)) {
+              unlisted_ids.insert(id);
+            }
+          }
+        });
   });
   ObjectStore& store = repository.get_store();
   std::optional<DamageFinder> finder(repository);
@@ -28,10 +39,14 @@ Result<std::vector<StoredBackup>> assess_backups(const Repository& repository,
       finder.emplace(repository);
     }
     if (get_error_code(found) == ErrorCode::kCorrupted) {
+      unlisted_ids.insert(backup->id);
       continue;
     }
     result = found.map([&](const BackupDamage& damage) {
       const bool was_damaged = std::exchange(backup->is_damaged, !damage.problem.empty());
+      if (backup->is_damaged) {
+        unlisted_ids.insert(backup->id);
+      }
       const std::string key = get_record_key(backup->id, BackupRecordKind::kDamage);
       if (was_damaged && !backup->is_damaged) {
         std::ignore = store.delete_object(key);
@@ -41,6 +56,9 @@ Result<std::vector<StoredBackup>> assess_backups(const Repository& repository,
         std::ignore = store.put_object(key, {});
       }
     });
+  }
+  if (damaged_ids != nullptr) {
+    damaged_ids->merge(unlisted_ids);
   }
   return result.map([&] { return std::move(backups); });
 }

@@ -146,7 +146,7 @@ Result<void> download_extents(const Repository& repository, std::span<const Back
     // A listing shows that a pack is missing. The credentials of a restore may be read-only.
     if (const std::string key = get_pack_key(frames.front());
         plaintexts.error().code == ErrorCode::kCorrupted &&
-        store.get_object(key, ByteRange{0, 1})) {
+        get_error_code(store.get_object(key, ByteRange{0, 1})) != ErrorCode::kNotFound) {
       std::ignore = store.put_object(key + kSuspectSuffix, {});
     }
     return forward_error(plaintexts);

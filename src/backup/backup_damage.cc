@@ -71,6 +71,17 @@ Result<void> DamageFinder::check_frame(const proto::FrameLocation& frame) {
     last_intact_pack_ = pack;
     return {};
   }
+  // A restore's request includes the unused bytes between two frames, which must be readable too.
+  const auto [pack_entry, is_new_pack] = pack_results_.try_emplace(key);
+  if (is_new_pack) {
+    if (const auto object = repository_.get_store().get_object(key, {});
+        !object && object.error().code != ErrorCode::kNotFound) {
+      pack_entry->second = forward_error(object);
+    }
+  }
+  if (!pack_entry->second) {
+    return pack_entry->second;
+  }
   const auto [entry, is_new] = read_results_.try_emplace(get_frame_key(frame));
   if (is_new) {
     entry->second = repository_.read_frames({&frame, 1}).map([](const auto& /*plaintexts*/) {});

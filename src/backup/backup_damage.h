@@ -39,6 +39,8 @@ class DamageFinder {
   absl::flat_hash_map<std::uint64_t, std::vector<std::string>> pack_keys_;
   /// The pack of the last frame that needed no read, with an offset of 0.
   std::optional<FrameKey> last_intact_pack_;
+  /// By the key of a suspect pack: whether the target sends all of it.
+  absl::flat_hash_map<std::string, Result<void>> pack_results_;
   absl::flat_hash_map<FrameKey, Result<void>> read_results_;
   /// Nothing below these nodes is damaged.
   absl::flat_hash_set<FrameKey> intact_nodes_;

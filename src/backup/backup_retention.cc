@@ -1,6 +1,7 @@
 #include "backup/backup_retention.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/string_view.h>
 
 #include <algorithm>
 #include <set>
@@ -11,15 +12,33 @@
 namespace kobalt {
 namespace {
 
-constexpr std::size_t kTimeDigitCount = 16;
+constexpr std::size_t kHexDigitCount = 16;
+
+struct BackupHold {
+  std::string key;
+  std::uint64_t start_time = 0;
+  std::uint64_t job_id = 0;
+};
+
+std::vector<BackupHold> parse_holds(BackupId id, const BackupRecords& records) {
+  const std::string prefix = get_record_key(id, BackupRecordKind::kHold) + ".";
+  std::vector<BackupHold> holds;
+  for (const std::string& key : records.keys) {
+    BackupHold hold{key};
+    if (key.starts_with(prefix) &&
+        absl::SimpleHexAtoi(key.substr(prefix.size(), kHexDigitCount), &hold.start_time) &&
+        absl::SimpleHexAtoi(
+            absl::ClippedSubstr(key, prefix.size() + kHexDigitCount + 1, kHexDigitCount),
+            &hold.job_id)) {
+      holds.push_back(std::move(hold));
+    }
+  }
+  return holds;
+}
 
 bool is_held(BackupId id, const BackupRecords& records, std::uint64_t unix_milliseconds) {
-  const std::string prefix = get_record_key(id, BackupRecordKind::kHold) + ".";
-  return std::ranges::any_of(records.keys, [&](const std::string& key) {
-    std::uint64_t start_time = 0;
-    return key.starts_with(prefix) &&
-           absl::SimpleHexAtoi(key.substr(prefix.size(), kTimeDigitCount), &start_time) &&
-           unix_milliseconds < start_time + kHoldTimeout.count();
+  return std::ranges::any_of(parse_holds(id, records), [&](const BackupHold& hold) {
+    return unix_milliseconds < hold.start_time + kHoldTimeout.count();
   });
 }
 
@@ -40,16 +59,31 @@ std::optional<std::size_t> find_oldest_kept(const std::vector<StoredBackup>& bac
   return std::nullopt;
 }
 
+/// A damaged `predecessor` may restore, because an unreadable pack counts as lost whole.
+Result<void> verify_successor(const Repository& repository, const StoredBackup& predecessor,
+                              const StoredBackup& successor,
+                              absl::flat_hash_set<FrameKey>& verified_frames) {
+  Result<void> result = verify_added_content(repository, predecessor, successor, verified_frames);
+  if (!predecessor.is_damaged || get_error_code(result) != ErrorCode::kCorrupted) {
+    return result;
+  }
+  // The error may be from the index of `predecessor`.
+  verified_frames.clear();
+  return verify_added_content(repository, {}, successor, verified_frames);
+}
+
 }  // namespace
 
 Result<std::vector<BackupId>> select_expired_backups(const Repository& repository,
                                                      const StoredBackup& created,
-                                                     std::uint32_t keep_count) {
+                                                     std::uint32_t keep_count,
+                                                     std::set<BackupId>* damaged_ids) {
   // An assessment misses their damage if the target has refused to mark the pack as suspect.
   std::set<BackupId> unreadable_ids;
   absl::flat_hash_set<FrameKey> verified_frames;
   while (true) {
-    Result<std::vector<StoredBackup>> backups = assess_backups(repository, created.id.family);
+    Result<std::vector<StoredBackup>> backups =
+        assess_backups(repository, created.id.family, damaged_ids);
     if (!backups) {
       return forward_error(backups);
     }
@@ -71,8 +105,8 @@ Result<std::vector<BackupId>> select_expired_backups(const Repository& repositor
     Result<void> result;
     for (const StoredBackup& backup : std::span(*backups).first(kept_index)) {
       expired_ids.push_back(backup.id);
-      if (result && !backup.is_damaged) {
-        result = verify_added_content(repository, backup, successor, verified_frames);
+      if (result) {
+        result = verify_successor(repository, backup, successor, verified_frames);
       }
     }
     if (get_error_code(result) != ErrorCode::kCorrupted) {
@@ -97,6 +131,17 @@ Result<void> unlink_expired_backups(const Repository& repository, const std::vec
     }
     return result;
   });
+}
+
+void delete_ended_holds(const Repository& repository, const BackupListing& listing,
+                        absl::FunctionRef<bool(std::uint64_t job_id)> has_job_ended) {
+  for (const auto& [id, records] : listing) {
+    for (const BackupHold& hold : parse_holds(id, records)) {
+      if (has_job_ended(hold.job_id)) {
+        std::ignore = repository.get_store().delete_object(hold.key);
+      }
+    }
+  }
 }
 
 std::string get_hold_key(BackupId id, std::uint64_t job_id, std::uint64_t unix_milliseconds) {

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <random>
 
+#include "backup/pack_checking_store.h"
 #include "transfer/descriptor_io.h"
 
 namespace kobalt {
@@ -296,7 +297,8 @@ Result<std::unique_ptr<ObjectStore>> open_directory_store(const ObjectStoreOptio
     return make_error(ErrorCode::kInvalidArgument,
                       "a directory target has no endpoint, region or credentials file");
   }
-  return std::make_unique<DirectoryStore>(options);
+  return make_pack_checking_store(std::make_unique<DirectoryStore>(options),
+                                  options.will_retry_job);
 }
 
 Result<FileDescriptor> lock_directory(const std::filesystem::path& path) {

@@ -13,6 +13,7 @@
 #include <sstream>
 #include <thread>
 
+#include "backup/pack_checking_store.h"
 #include "backup/secret_file.h"
 #include "security/openssl_pointer.h"
 
@@ -358,9 +359,11 @@ Result<std::unique_ptr<ObjectStore>> open_s3_store(const ObjectStoreOptions& opt
   KOBALT_CHECK(kInitialization == CURLE_OK);
   return read_credentials(options.credentials_path)
       .map([&](S3Credentials credentials) -> std::unique_ptr<ObjectStore> {
-        return std::make_unique<S3Store>(options, std::move(credentials),
-                                         endpoint.str(1) + "/" + url.str(1),
-                                         (url.str(2) + "/").substr(1));
+        return make_pack_checking_store(
+            std::make_unique<S3Store>(options, std::move(credentials),
+                                      endpoint.str(1) + "/" + url.str(1),
+                                      (url.str(2) + "/").substr(1)),
+            options.will_retry_job);
       });
 }
 

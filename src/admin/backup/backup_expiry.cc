@@ -34,6 +34,14 @@ Result<void> expire_backups(BackupAttempt& attempt, const Repository& repository
   });
 }
 
+/// For the threads of run_blocking. The leader does not know the jobs of other clusters.
+bool has_job_ended(BackupAttempt& attempt, std::uint64_t job_id) {
+  proto::BackupQuery query;
+  query.set_job_id(job_id);
+  const Result<proto::BackupReply> reply = attempt.call_monitor(kQueryBackups, query);
+  return reply && reply->jobs_size() == 1 && is_finished(reply->jobs(0));
+}
+
 }  // namespace
 
 Result<void> apply_retention(BackupAttempt& attempt, const Repository& repository,
@@ -43,11 +51,14 @@ Result<void> apply_retention(BackupAttempt& attempt, const Repository& repositor
   bool has_garbage = false;
   const Result<std::vector<BackupId>> expired_ids = attempt.run_blocking([&] {
     return repository.list_records(family).and_then([&](const BackupListing& listing) {
+      delete_ended_holds(repository, listing,
+                         [&](std::uint64_t job_id) { return has_job_ended(attempt, job_id); });
       has_garbage =
           std::ranges::any_of(listing, [](const auto& entry) { return !entry.second.has_begin; });
       return job.policy_name().empty() || listing.size() == 1
                  ? std::vector<BackupId>()
-                 : select_expired_backups(repository, created, job.keep_count());
+                 : select_expired_backups(repository, created, job.keep_count(),
+                                          &attempt.get_damaged_ids());
     });
   });
   Result<void> result = expired_ids.and_then([&](const std::vector<BackupId>& ids) {

@@ -13,10 +13,12 @@ constexpr std::uint64_t kOriginCacheBytes = 8 * kMiB;
 
 }  // namespace
 
-BackupAttempt::BackupAttempt(Session& session, proto::BackupJob job, proto::BackupTarget target)
+BackupAttempt::BackupAttempt(Session& session, proto::BackupJob job, proto::BackupTarget target,
+                             bool will_retry)
     : session_(session),
       job_(std::move(job)),
       target_(std::move(target)),
+      will_retry_(will_retry),
       monitors_(session.get_rpc_context(), session.get_config().monitor_addresses),
       renewal_timer_(session.get_loop()) {
   proto::BackupReply claim;
@@ -36,6 +38,8 @@ proto::BackupCommand BackupAttempt::make_report() const {
 Result<Repository> BackupAttempt::open_repository() {
   ObjectStoreOptions options = make_store_options(target_);
   options.check_cancellation = [this] { return check_cancellation(); };
+  // A backup can send an unavailable pack's blocks again, but a restore can only wait for it.
+  options.will_retry_job = will_retry_ && job_.kind() == proto::BACKUP_JOB_RESTORE;
   return run_blocking([&] { return Repository::open_target(options, target_.key_path()); });
 }
 

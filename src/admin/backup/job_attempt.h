@@ -4,6 +4,7 @@
 #include <future>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "admin/backup/backup_requests.h"
 #include "admin/volume_access.h"
@@ -15,7 +16,9 @@ namespace kobalt {
 /// job's lease and does the volumes' I/O. Requests to the target block, so other threads make them.
 class BackupAttempt {
  public:
-  BackupAttempt(Session& session, proto::BackupJob job, proto::BackupTarget target);
+  /// With `will_retry`, another attempt follows a transient failure.
+  BackupAttempt(Session& session, proto::BackupJob job, proto::BackupTarget target,
+                bool will_retry);
 
   [[nodiscard]] Session& get_session() const { return session_; }
   [[nodiscard]] const proto::BackupJob& get_job() const { return job_; }
@@ -37,6 +40,9 @@ class BackupAttempt {
   [[nodiscard]] const std::vector<VolumeId>& get_locked_origin_ids() const {
     return locked_origin_ids_;
   }
+
+  /// The backups that the attempt has found damaged. Only one thread at a time may use it.
+  [[nodiscard]] std::set<BackupId>& get_damaged_ids() { return damaged_ids_; }
 
   /// Ends a cancellation for a few seconds. Fails if another attempt may have begun.
   Result<void> begin_cleanup();
@@ -88,7 +94,9 @@ class BackupAttempt {
   Session& session_;
   proto::BackupJob job_;
   proto::BackupTarget target_;
+  bool will_retry_;
   std::vector<VolumeId> locked_origin_ids_;
+  std::set<BackupId> damaged_ids_;
   std::atomic<std::uint64_t> data_bytes_ = 0;
 
   mutable std::mutex cancellation_mutex_;

@@ -43,11 +43,11 @@ bool is_retryable(const Error& error) {
 
 /// Returns `damage`, and ends the listing of the family's damaged backups. A concurrent deletion is
 /// no damage, and fails with kNotFound instead.
-Result<void> report_damage(const Repository& repository, const std::string& id,
-                           const Error& damage) {
+Result<void> report_damage(BackupAttempt& attempt, const Repository& repository,
+                           const std::string& id, const Error& damage) {
   return read_listed_backup(repository, id)
       .and_then([&](const StoredBackup& backup) -> Result<void> {
-        std::ignore = assess_backups(repository, backup.id.family);
+        std::ignore = assess_backups(repository, backup.id.family, &attempt.get_damaged_ids());
         return tl::unexpected(damage);
       });
 }
@@ -62,7 +62,7 @@ Result<void> download_held_backup(BackupAttempt& attempt, const Repository& repo
     std::ignore = repository.get_store().put_object(hold_key, {});
     const Result<void> downloaded = download_content(repository, backup, sink);
     return get_error_code(downloaded) == ErrorCode::kCorrupted
-               ? report_damage(repository, job.backup_id(), downloaded.error())
+               ? report_damage(attempt, repository, job.backup_id(), downloaded.error())
                : downloaded;
   });
   if (result || (!is_retryable(result.error()) && attempt.begin_cleanup())) {
@@ -128,14 +128,14 @@ Result<void> verify_backup(BackupAttempt& attempt, const Repository& repository)
     // Its objects may have been put back since it was found damaged.
     const BackupId parsed = BackupId::parse_text(id).value();
     if (repository.has_record(parsed, BackupRecordKind::kDamage).value_or(false)) {
-      std::ignore = assess_backups(repository, parsed.family);
+      std::ignore = assess_backups(repository, parsed.family, &attempt.get_damaged_ids());
     }
     return {};
   }
   const std::size_t problem_count = problems->size();
   problems->resize(std::min(problem_count, kMaxShownProblemCount));
   return report_damage(
-      repository, id,
+      attempt, repository, id,
       {ErrorCode::kCorrupted, fmt::format("backup {} has {} problem(s): {}", id, problem_count,
                                           fmt::join(*problems, "; "))});
 }
@@ -218,7 +218,8 @@ Result<proto::BackupJob> advance_job(Session& session, std::uint64_t job_id) {
 
 Result<proto::BackupJob> run_backup_job(Session& session, const proto::BackupJob& job,
                                         const proto::BackupTarget& target, bool may_retry) {
-  BackupAttempt attempt(session, job, target);
+  const bool will_retry = may_retry && job.attempt() <= kMaxRetryCount && job.policy_name().empty();
+  BackupAttempt attempt(session, job, target, will_retry);
   proto::BackupJobOutcome outcome;
   const Result<void> result = run_attempt(attempt, outcome);
   outcome.set_data_bytes(attempt.get_data_bytes());
@@ -227,14 +228,17 @@ Result<proto::BackupJob> run_backup_job(Session& session, const proto::BackupJob
     outcome.set_error_code(static_cast<std::uint32_t>(result.error().code));
     outcome.set_error_message(
         replace_invalid_utf8(result.error().message.substr(0, kMaxErrorBytes)));
-    const bool should_retry = may_retry && is_retryable(result.error()) &&
-                              job.attempt() <= kMaxRetryCount && job.policy_name().empty();
+    const bool should_retry = will_retry && is_retryable(result.error());
     command.mutable_report_job()->set_should_retry(should_retry);
     if (!should_retry && job.kind() == proto::BACKUP_JOB_CREATE) {
       clean_up_backup_creation(attempt, outcome);
     }
   }
   *command.mutable_report_job()->mutable_outcome() = outcome;
+  // Beside an outcome, `expiry` has the damaged backups, which the leader removes from the status.
+  for (const BackupId id : attempt.get_damaged_ids()) {
+    command.mutable_report_job()->mutable_expiry()->add_backup_ids(id.format_text());
+  }
   const Result<proto::BackupReply> reply = send_backup_command(session, command);
   // Another attempt has begun, or the first reply to this report was lost.
   if (get_error_code(reply) == ErrorCode::kFenced) {

@@ -69,7 +69,8 @@ Result<StoredBackup> SnapshotUploader::store_backup(const VolumeReference& volum
   has_found_damage_ = true;
   const std::uint64_t family =
       repository_.derive_family(session.get_config().cluster_id, volume.volume_id);
-  std::ignore = attempt_.run_blocking([&] { return assess_backups(repository_, family); });
+  std::ignore = attempt_.run_blocking(
+      [&] { return assess_backups(repository_, family, &attempt_.get_damaged_ids()); });
   return retry_on_conflict(store_once);
 }
 

@@ -1,5 +1,8 @@
 #include "monitor/backup/backup_records.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <algorithm>
@@ -158,6 +161,42 @@ bool has_lost_backup(const proto::BackupJob& job) {
     return job.kind() == proto::BACKUP_JOB_DELETE;
   }
   return code == ErrorCode::kCorrupted;
+}
+
+/// Calls `edit_state` for each state whose latest backup is in `ids`, and then clears that id.
+void clear_backup_ids(ChangeDraft& draft, const proto::BackupJob& job,
+                      const absl::flat_hash_set<std::string>& ids,
+                      absl::FunctionRef<void(proto::VolumeBackupState&)> edit_state) {
+  const auto is_lost = [&](const proto::VolumeBackupState& state) {
+    return !state.backup_id().empty() && ids.contains(state.backup_id());
+  };
+  const auto clear_volume = [&](VolumeId volume_id) {
+    const proto::VolumeRecord* found = draft.find_volume(volume_id);
+    if (found == nullptr || std::ranges::none_of(found->backups(), is_lost)) {
+      return false;
+    }
+    proto::VolumeRecord volume = *found;
+    for (proto::VolumeBackupState& state : *volume.mutable_backups()) {
+      if (is_lost(state)) {
+        edit_state(state);
+        state.clear_backup_id();
+      }
+    }
+    draft.put_volume(std::move(volume));
+    return true;
+  };
+  if (job.kind() == proto::BACKUP_JOB_CREATE) {
+    for (const proto::BackupJobVolume& member : job.volumes()) {
+      clear_volume(member.volume_id());
+    }
+    return;
+  }
+  // An id does not name its volume, but `ids` are of one family, which at most one volume has.
+  for (const auto& entry : draft.get_state().get_volumes()) {
+    if (clear_volume(entry.first)) {
+      return;
+    }
+  }
 }
 
 }  // namespace
@@ -333,29 +372,28 @@ void record_backup_job(ChangeDraft& draft, const proto::BackupJob& job, std::uin
 }
 
 void record_lost_backup(ChangeDraft& draft, const proto::BackupJob& job, std::uint64_t now) {
-  if (!has_lost_backup(job)) {
-    return;
+  if (has_lost_backup(job)) {
+    clear_backup_ids(draft, job, {absl::AsciiStrToLower(job.backup_id())},
+                     [&](proto::VolumeBackupState& state) {
+                       if (job.state() == proto::BACKUP_JOB_FAILED) {
+                         record_error(state, job, now);
+                       }
+                     });
   }
-  const auto is_lost = [&](const proto::VolumeBackupState& state) {
-    return absl::EqualsIgnoreCase(state.backup_id(), job.backup_id());
-  };
-  // An id does not name its volume, but at most one volume has it.
-  for (const auto& entry : draft.get_state().get_volumes()) {
-    const proto::VolumeRecord* found = draft.find_volume(entry.first);
-    if (found == nullptr || std::ranges::none_of(found->backups(), is_lost)) {
-      continue;
-    }
-    proto::VolumeRecord volume = *found;
-    for (proto::VolumeBackupState& state : *volume.mutable_backups()) {
-      if (is_lost(state)) {
-        state.clear_backup_id();
-        if (job.state() == proto::BACKUP_JOB_FAILED) {
-          record_error(state, job, now);
-        }
-      }
-    }
-    draft.put_volume(std::move(volume));
-    return;
+}
+
+void record_damaged_backups(ChangeDraft& draft, const proto::BackupJob& job,
+                            const proto::BackupExpiry& damaged, std::uint64_t now) {
+  absl::flat_hash_set<std::string> ids(damaged.backup_ids().begin(), damaged.backup_ids().end());
+  // record_lost_backup stores the job's error for it.
+  if (static_cast<ErrorCode>(job.outcome().error_code()) == ErrorCode::kCorrupted) {
+    ids.erase(absl::AsciiStrToLower(job.backup_id()));
+  }
+  if (!ids.empty()) {
+    clear_backup_ids(draft, job, ids, [&](proto::VolumeBackupState& state) {
+      state.set_error_message(fmt::format("backup {} is damaged", state.backup_id()));
+      state.set_error_time(now);
+    });
   }
 }
 

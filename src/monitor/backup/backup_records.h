@@ -51,4 +51,8 @@ void record_backup_job(ChangeDraft& draft, const proto::BackupJob& job, std::uin
 /// volume's latest one.
 void record_lost_backup(ChangeDraft& draft, const proto::BackupJob& job, std::uint64_t now);
 
+/// Does the same for the other backups that an attempt of `job` has found damaged.
+void record_damaged_backups(ChangeDraft& draft, const proto::BackupJob& job,
+                            const proto::BackupExpiry& damaged, std::uint64_t now);
+
 }  // namespace kobalt

@@ -218,6 +218,8 @@ Result<proto::BackupJob> BackupScheduler::apply_report(ChangeDraft& draft,
                       report.outcome().backups_size(), job->volumes_size());
   }
   *job->mutable_outcome() = report.outcome();
+  // Beside an outcome, `expiry` has the backups that the attempt has found damaged.
+  record_damaged_backups(draft, *job, report.expiry(), options_.read_unix_milliseconds());
   // The worker may not have learned of the cancellation, but only a restore can still be undone.
   if (job->is_cancelled() && job->kind() == proto::BACKUP_JOB_RESTORE) {
     set_job_error(*job, {ErrorCode::kFailedPrecondition, "the job was cancelled"});
