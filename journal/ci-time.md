@@ -36,3 +36,13 @@ block that they copied. Now only a partition's replicas count.
 
 A 20 ms retransmission timeout shortened stalls on lossy links. The probes recognise loss by a delay of 180 ms, so status
 said `ok` at 5% loss. Only the full test suite showed it, and the timeout was reverted.
+
+## The search for detecting runs (CI-6)
+
+CI took 40 to 47 minutes, 20 of them for the mutations. For each of 201, one after the other, the search ran all directed scenarios
+(22 CPU seconds), and then up to 9,100 random seeds.
+
+`detecting_runs.txt` now has each mutation's last detecting run. All mutations try theirs in parallel, then 100 seeds of its scenario, and only then
+the whole search. Each still needs a run that fails with it and passes without it. After 60 commits that changed most traces, two of them needed the search.
+
+Pruning the search to the runs that evaluate a mutation's condition was considered. It gains nothing for rules that every run reaches.
