@@ -11,3 +11,14 @@
   - `status` reports a change that is not stored.
 - **Cost.** Creations fail with `no_space` somewhat before the archive would be full. With 6% of a disk left and a state of 60 MB, that concerns disks under 4 GB.
 - **Tests.** `test_catalog_stops_growing_before_it_blocks_a_deletion`, `test_upgrade_frees_space_for_the_archive`, `FullWitnessesTakeDeletionsAndNoFurtherVolume`.
+
+## The catalog grows first, and the disks fill afterwards
+
+- **Found by** an independent review of the fix, run by a model.
+- **Cause.** Guests took the space that the leader's check had counted on. No new copy fitted, and appends filled the rest.
+- **Fix.** A witness fills its spare slot with zeros up to 1.5 times the archive's size, within the guests' limit, so a new copy is an overwrite. The margin is for the audit log and the journal.
+  If an append fails, it reports the archive without its commit, and the leader sends a copy. It erases the spare slot only if that fails too.
+- **Rejected.** Compacting in place would leave all witnesses without an archive at once. A reserve in the store's capacity policy would need the archive's size there.
+- **Cost.** The two slots take up to six times the state, not four. A witness writes the zeros again after a restart, which delays its first commit.
+- **Not covered.** A server that becomes a witness when it is full already has only the disk's reserve.
+- **Test.** `test_deletion_commits_after_guests_fill_the_disks_of_a_large_catalog`.

@@ -12,6 +12,16 @@ namespace {
 constexpr std::size_t kPartBytes = 256 * kKiB;
 constexpr std::uint64_t kMinChangeBytes = 64 * kKiB;
 
+/// A disk that reports an archive's size without its commit is full, but has space for a new copy.
+std::uint64_t select_copy_disk(const proto::CommitReport& report,
+                               std::span<const std::uint64_t> disk_ids) {
+  const auto full = std::ranges::find_if(report.disks(), [&](const proto::CommitDisk& disk) {
+    return !disk.has_archive_commit() && disk.archive_bytes() > 0 &&
+           absl::c_linear_search(disk_ids, disk.disk_id());
+  });
+  return full == report.disks().end() ? disk_ids.front() : full->disk_id();
+}
+
 }  // namespace
 
 std::optional<proto::ArchiveOrder> ArchiveFeed::build_order(
@@ -35,7 +45,8 @@ std::optional<proto::ArchiveOrder> ArchiveFeed::build_order(
       disk->archive_bytes() <= 2 * copy_bytes + kMinChangeBytes) {
     return std::nullopt;
   }
-  const std::uint64_t disk_id = disk == nullptr ? disk_ids.front() : disk->disk_id();
+  const std::uint64_t disk_id =
+      disk == nullptr ? select_copy_disk(report, disk_ids) : disk->disk_id();
   if (!copy_ || copy_->copy_id != report.copy_id() || copy_->size_bytes != report.copy_bytes() ||
       copy_->disk_id != disk_id || !changes.has_changes_after(copy_->sequence)) {
     copy_ = {source_.loop.generate_random() | 1U, disk_id, source_.state.get_sequence()};

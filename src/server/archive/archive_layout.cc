@@ -10,7 +10,8 @@ namespace {
 
 /// `offset_bytes` is a multiple of the block size.
 void write_pieces(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
-                  std::string_view bytes, Callback<void> callback) {
+                  std::string_view bytes, Callback<void> callback,
+                  SpacePolicy space_policy = SpacePolicy::kUseWholeReserve) {
   const std::uint64_t first_index = offset_bytes / kArchivePieceBytes;
   const std::uint64_t end_bytes = offset_bytes + bytes.size();
   const auto write_piece = [&](std::size_t index, Callback<void> piece_callback) {
@@ -24,7 +25,7 @@ void write_pieces(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
     copy_bytes(to_byte_span(piece), fragment.data.data());
     compute_checksums(fragment);
     store.merge_fragment(kArchivePartition, get_slot_key(slot, start_bytes), std::move(fragment),
-                         SpacePolicy::kUseWholeReserve, std::move(piece_callback));
+                         space_policy, std::move(piece_callback));
   };
   run_concurrently((end_bytes - 1) / kArchivePieceBytes + 1 - first_index, write_piece,
                    std::move(callback));
@@ -99,6 +100,12 @@ void append_to_slot(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
           write_pieces(store, slot, start_bytes, content, std::move(callback));
         }
       });
+}
+
+void preallocate_slot(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
+                      std::uint64_t size_bytes, Callback<void> callback) {
+  write_pieces(store, slot, offset_bytes, std::string(size_bytes, '\0'), std::move(callback),
+               SpacePolicy::kKeepReserve);
 }
 
 void read_slot_piece(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,

@@ -54,6 +54,11 @@ proto::CommitReport build_commit_report(ServerId server_id, const ClusterView& v
 void append_to_slot(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
                     std::string content, Callback<void> callback);
 
+/// Fills a range of a slot with zeros, so that writing it needs no further space. `offset_bytes` is
+/// a multiple of the block size. Fails with kNoSpace where a guest's write would.
+void preallocate_slot(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
+                      std::uint64_t size_bytes, Callback<void> callback);
+
 /// Returns the piece at `offset_bytes`, a multiple of kArchivePieceBytes, of a slot that has
 /// `slot_bytes`. Fails with kCorrupted if a block is unreadable.
 void read_slot_piece(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kPollTimeout = std::chrono::seconds(5);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
+/// The spare slot grows in steps of this size. A smaller archive relies on the disk's reserve.
+constexpr std::uint64_t kPreallocationBytes = 256 << 10;
 
 tl::unexpected<Error> make_changed_error() {
   return make_error(ErrorCode::kConflict, "the disks have changed since the report");
@@ -40,6 +42,11 @@ proto::CommitReport CommitVoter::build_report() const {
   proto::CommitReport report = build_commit_report(server_id_, view_, select_open_disks(disks_));
   report.set_copy_id(copy_.copy_id);
   report.set_copy_bytes(copy_.size_bytes);
+  for (proto::CommitDisk& disk : *report.mutable_disks()) {
+    if (disk.disk_id() == full_disk_id_) {
+      disk.clear_archive_commit();
+    }
+  }
   return report;
 }
 
@@ -118,12 +125,23 @@ void CommitVoter::write_archive(proto::CommitOrder order) {
                      damaged->get_record().mutable_archive()->clear_commit();
                    }
                    copy_ = {archive.copy_id(), location.size_bytes()};
-                   if (archive.copy_id() == 0 && get_error_code(result) == ErrorCode::kNoSpace) {
-                     free_spare_slot(archive.disk_id(), result.error());
+                   if (get_error_code(result) == ErrorCode::kNoSpace) {
+                     handle_full_disk(archive, result.error());
                      return;
                    }
                    finish_order(result);
                  }));
+}
+
+void CommitVoter::handle_full_disk(const proto::ArchiveOrder& archive, const Error& error) {
+  if (archive.copy_id() == 0) {
+    full_disk_id_ = archive.disk_id();
+  } else if (full_disk_id_ != 0) {
+    // The copy does not fit either, so only an append can store the commit.
+    free_spare_slot(std::exchange(full_disk_id_, 0), error);
+    return;
+  }
+  finish_order(tl::unexpected(error));
 }
 
 void CommitVoter::free_spare_slot(std::uint64_t disk_id, const Error& error) {
@@ -136,6 +154,7 @@ void CommitVoter::free_spare_slot(std::uint64_t disk_id, const Error& error) {
       disk->get_record().archive().size_bytes()) {
     spdlog::warn("the monitors' archive lacks space on disk {:016x}: {}", disk_id, error.message);
   }
+  spare_slot_bytes_.erase(disk_id);
   erase_slot(disk->get_store(),
              {get_archive_slot(!disk->get_record().archive().is_second_slot()), 0},
              lifetime_.guard([this, error](const Result<void>& /*erased*/) {
@@ -152,15 +171,46 @@ void CommitVoter::publish_archive(proto::CommitOrder order,
   }
   if (order.archive().copy_id() != 0) {
     copy_ = {};
+    full_disk_id_ = 0;
+    spare_slot_bytes_[order.archive().disk_id()] = disk->get_record().archive().size_bytes();
   }
   proto::DiskRecord& record = disk->get_record();
   *record.mutable_archive() = location;
   *record.mutable_commit() = order.commit();
   record.set_archived_sequence(location.sequence());
   // The other disks follow, so that none of them claims an archive that a power loss has dropped.
-  disk->save_record(lifetime_.guard([this, order = std::move(order)](const Result<void>& result) {
-    result ? store_commit(order) : finish_order(result);
-  }));
+  disk->save_record(
+      lifetime_.guard([this, order = std::move(order)](const Result<void>& result) mutable {
+        result ? extend_spare_slot(std::move(order)) : finish_order(result);
+      }));
+}
+
+void CommitVoter::extend_spare_slot(proto::CommitOrder order) {
+  const std::uint64_t disk_id = order.archive().disk_id();
+  const Disk* disk = find_open_disk(disk_id);
+  const proto::ArchiveLocation location =
+      disk == nullptr ? proto::ArchiveLocation() : disk->get_record().archive();
+  // An incomplete copy must stay intact.
+  const std::uint64_t offset_bytes =
+      (std::max(spare_slot_bytes_[disk_id], copy_.size_bytes) + kBlockBytes - 1) / kBlockBytes *
+      kBlockBytes;
+  // A copy is no larger than the archive. The margin is for changes after the disk has become full.
+  if (disk == nullptr || location.size_bytes() < kPreallocationBytes ||
+      offset_bytes >= location.size_bytes() * 3 / 2) {
+    store_commit(order);
+    return;
+  }
+  preallocate_slot(disk->get_store(), get_archive_slot(!location.is_second_slot()), offset_bytes,
+                   kPreallocationBytes,
+                   lifetime_.guard([this, disk_id, offset_bytes,
+                                    order = std::move(order)](const Result<void>& result) mutable {
+                     if (result) {
+                       spare_slot_bytes_[disk_id] = offset_bytes + kPreallocationBytes;
+                       extend_spare_slot(std::move(order));
+                     } else {
+                       store_commit(order);
+                     }
+                   }));
 }
 
 void CommitVoter::store_commit(const proto::CommitOrder& order) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/lifetime.h"
 #include "io/timer.h"
 #include "protocol/messages/commit.pb.h"
@@ -31,9 +33,12 @@ class CommitVoter {
   void finish_order(const Result<void>& result);
   void execute_order(const proto::CommitReport& report, proto::CommitOrder order);
   void write_archive(proto::CommitOrder order);
+  void handle_full_disk(const proto::ArchiveOrder& archive, const Error& error);
   /// Makes the space of the slot without the archive available to the repetition of an order.
   void free_spare_slot(std::uint64_t disk_id, const Error& error);
   void publish_archive(proto::CommitOrder order, const proto::ArchiveLocation& location);
+  /// Allocates the space of the archive's next copy, so that guests cannot take it.
+  void extend_spare_slot(proto::CommitOrder order);
   void store_commit(const proto::CommitOrder& order);
 
   ServerId server_id_;
@@ -43,6 +48,10 @@ class CommitVoter {
   ArchiveUploader& uploader_;
   /// The incomplete copy in the spare slot.
   Copy copy_;
+  /// By disk id: the size of the spare slot's prefix that is known to be allocated.
+  std::map<std::uint64_t, std::uint64_t> spare_slot_bytes_;
+  /// The disk whose archive lacks the space for an append, and so needs a new copy, or 0.
+  std::uint64_t full_disk_id_ = 0;
   /// The archive's size at the last warning about its space.
   std::uint64_t full_archive_bytes_ = 0;
   Timer timer_;
