@@ -186,6 +186,19 @@ std::vector<std::uint64_t> list_embedded_offsets(std::uint64_t size_bytes) {
   return offsets_bytes;
 }
 
+/// A short magic number occurs in ciphertext by chance, but a superblock has many zeros. Sectors
+/// are examined separately, because a torn write leaves sectors of zeros beside those of
+/// ciphertext.
+bool has_plaintext_sector(ByteSpan block) {
+  for (; block.size() >= kSectorBytes; block = block.subspan(kSectorBytes)) {
+    const auto zero_count = std::ranges::count(block.first(kSectorBytes), std::byte{0});
+    if (std::cmp_greater(zero_count, kSectorBytes / 8) && std::cmp_less(zero_count, kSectorBytes)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// See DeviceSignatures::embedded. It reads only the blocks in which common programs have their
 /// signature: the first, and that of Btrfs.
 Result<std::vector<std::string>> search_embedded(const std::string& path) {
@@ -198,10 +211,7 @@ Result<std::vector<std::string>> search_embedded(const std::string& path) {
     for (const std::uint64_t block_offset_bytes : kSignatureOffsetsBytes) {
       const std::vector<std::byte> block =
           copy.copy_range(static_cast<off_t>(offset_bytes + block_offset_bytes), kBlockBytes);
-      // A short magic number occurs in ciphertext by chance, but a superblock has many zeros.
-      const auto zero_count = std::ranges::count(block, std::byte{0});
-      has_candidate |=
-          std::cmp_greater(zero_count, kBlockBytes / 8) && std::cmp_less(zero_count, kBlockBytes);
+      has_candidate |= has_plaintext_sector(block);
     }
     if (copy.has_unreadable_block()) {
       return make_search_error();

@@ -8,7 +8,6 @@
 #include "server/disk/key_ring.h"
 #include "server/disk/position_file.h"
 #include "server/disk/rollback_check.h"
-#include "server/disk/store_sampling.h"
 #include "storage/format/superblock.h"
 
 namespace kobalt {
@@ -23,6 +22,23 @@ constexpr Duration kMaxProbeInterval = 4s;
 constexpr Duration kMinReopenInterval = 10s;
 /// A probe of a failed disk replays its log, so it may take only this fraction of the time.
 constexpr int kFailedProbeTimeDivisor = 10;
+
+/// Returns the entry of DiskRecord::earlier_signatures that names the device's size at the search.
+std::string describe_searched_size(std::uint64_t size_bytes) {
+  return fmt::format("size_bytes={}", size_bytes);
+}
+
+/// Whether `record` has the signatures of a device of `size_bytes`. Space that was added after the
+/// search may hold any data.
+bool has_signatures_for_size(const proto::DiskRecord& record, std::uint64_t size_bytes) {
+  return absl::c_linear_search(record.earlier_signatures().descriptions(),
+                               describe_searched_size(size_bytes));
+}
+
+/// Returns the last word of `description`, which is "offset_bytes=N" for an embedded signature.
+std::string_view get_signature_offset(std::string_view description) {
+  return description.substr(description.rfind(' ') + 1);
+}
 
 }  // namespace
 
@@ -221,7 +237,8 @@ void Disk::open_store(const Result<void>& acquired) {
     return;
   }
   // Opening a store writes, so a device that another program may have used is only read at first.
-  if (find_new_signature({}) != nullptr) {
+  // On an unencrypted disk, a guest's blocks and damage can look like any program's data.
+  if (is_encrypted() && signatures_->embedded && !signatures_->embedded->empty()) {
     create_store();
     store_->salvage_disk(continue_with(&Disk::check_embedded_signatures));
   } else {
@@ -230,11 +247,13 @@ void Disk::open_store(const Result<void>& acquired) {
 }
 
 const std::string* Disk::find_new_signature(const proto::DiskRecord& record) const {
-  if (!signatures_->embedded) {
+  if (!signatures_->embedded || !has_signatures_for_size(record, size_bytes_)) {
     return nullptr;
   }
+  // Earlier data can change its detected type when the store overwrites a part of it.
   const auto found = std::ranges::find_if(*signatures_->embedded, [&](const std::string& text) {
-    return !absl::c_linear_search(record.earlier_signatures().descriptions(), text);
+    return std::ranges::count(record.earlier_signatures().descriptions(),
+                              get_signature_offset(text), get_signature_offset) == 0;
   });
   return found == signatures_->embedded->end() ? nullptr : &*found;
 }
@@ -243,22 +262,10 @@ void Disk::check_embedded_signatures(const Result<void>& salvaged) {
   proto::DiskRecord record;
   const bool has_record =
       salvaged && record.ParseFromString(std::string(store_->get_owner_record()));
-  const std::string* signature = find_new_signature(record);
-  if (!has_record || signature == nullptr) {
-    handle_signature_verdict({});
-    return;
-  }
-  const Result<void> refusal = make_error(ErrorCode::kConflict, "it holds {}", *signature);
-  if (record.has_earlier_signatures()) {
-    handle_signature_verdict(refusal);
-    return;
-  }
-  // A guest can write a signature to an unencrypted disk, but cannot damage the store.
-  detect_overwritten_blocks(*store_, record.partitions(),
-                            [refusal, next = continue_with(&Disk::handle_signature_verdict)](
-                                const Result<bool>& is_overwritten) mutable {
-                              next(is_overwritten.value_or(false) ? refusal : Result<void>());
-                            });
+  const std::string* signature = has_record ? find_new_signature(record) : nullptr;
+  handle_signature_verdict(signature == nullptr
+                               ? Result<void>()
+                               : make_error(ErrorCode::kConflict, "it holds {}", *signature));
 }
 
 void Disk::handle_signature_verdict(const Result<void>& verdict) {
@@ -318,12 +325,6 @@ void Disk::handle_opened(const Result<void>& result) {
 }
 
 void Disk::handle_unusable(DiskStatus status, Error reason, bool is_store_intact) {
-  // The damage may be another program's data, which a format would destroy.
-  if (const std::string* signature = find_new_signature(record_);
-      signature != nullptr && status == DiskStatus::kFailed && !is_store_intact) {
-    signatures_->anywhere = *signature;
-    reason.message += fmt::format(", and it holds {}", *signature);
-  }
   const OpenMode mode = status == status_ ? open_requests_.front().first : OpenMode::kProbe;
   set_closed(status, reason);
   if (mode == (needs_erasure() ? OpenMode::kErase : OpenMode::kFormat) &&
@@ -337,14 +338,14 @@ void Disk::handle_unusable(DiskStatus status, Error reason, bool is_store_intact
   } else if (status == DiskStatus::kFailed && is_encrypted() &&
              !context_.keys.find_key(label_.disk_id)) {
     is_readable_ = false;
-    abort_opening(status, reason);
+    abort_opening(status, std::move(reason));
   } else if (status == DiskStatus::kFailed && !is_store_intact) {
     create_store();
     store_->salvage_disk(continue_with(&Disk::handle_salvaged));
   } else if (status == DiskStatus::kFailed && mode == OpenMode::kSalvage) {
     reinstate_disk();
   } else {
-    abort_opening(status, reason);
+    abort_opening(status, std::move(reason));
   }
 }
 
@@ -479,9 +480,10 @@ void Disk::activate_store(const Result<void>& result) {
                          : result.error());
     return;
   }
-  if (is_encrypted() && signatures_->embedded && !record_.has_earlier_signatures()) {
-    record_.mutable_earlier_signatures()->mutable_descriptions()->Add(
-        signatures_->embedded->begin(), signatures_->embedded->end());
+  if (is_encrypted() && signatures_->embedded && !has_signatures_for_size(record_, size_bytes_)) {
+    auto& descriptions = *record_.mutable_earlier_signatures()->mutable_descriptions();
+    descriptions.Assign(signatures_->embedded->begin(), signatures_->embedded->end());
+    descriptions.Add(describe_searched_size(size_bytes_));
   }
   check_position_file();
   unused_key_id_ = 0;
