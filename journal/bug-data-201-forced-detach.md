@@ -24,3 +24,6 @@ which had made its gateway the holder. That gateway resumed the export as after 
 succeeded while the old holder wrote. Both now wait for the fence while no attach command has succeeded for the holder's export
 (`test_attach_after_a_failed_forced_attach_waits_for_a_fenced_quorum`). The gateway still resumes that export, because a detach needs it,
 so a client that ignores the failure and takes the address from `volume info` is served before the fence is complete.
+
+`--machine-is-off` also ended the wait for any gateway's name. It now needs the last holder's (`test_machine_is_off_must_name_the_last_holder`).
+The catalog does not store the holder that a forced attach has replaced, so after a failed one that is the new gateway's name.

@@ -60,6 +60,21 @@ def test_volume_of_a_machine_that_is_off_is_attached_without_a_fenced_quorum(clu
     assert read_range(connect_nbd(uri), 0, BLOCK_BYTES) == OLD_BLOCK
 
 
+def test_machine_is_off_must_name_the_last_holder(cluster):
+    pause_holder_with_two_replicas(cluster)
+    with cluster.start_kobalt(*FORCED_DETACH) as detach:
+        wait_until(
+            lambda: not cluster.query_json("volume", "info", "disk")["holder"], "it is released"
+        )
+        arguments = ("volume", "detach", "disk", *SECOND_GATEWAY, "--force", "--machine-is-off")
+        process = cluster.run_kobalt(*arguments, check=False)
+        assert process.returncode != 0
+        assert "last attached to gateway-1, not to gateway-2" in process.stderr
+        cluster.kill_processes("gateway-1")
+        cluster.run_kobalt(*FORCED_DETACH, "--machine-is-off")
+        assert detach.wait(TIMEOUT_SECONDS) == 0
+
+
 @pytest.mark.parametrize("attach_options", [SECOND_GATEWAY, (*THIRD_GATEWAY, "--migrate")])
 def test_attach_after_a_failed_forced_attach_waits_for_a_fenced_quorum(
     start_cluster, attach_options

@@ -243,6 +243,14 @@ Result<proto::VolumeInfo> release_ended_holder(ChangeDraft& draft, LeaseTable& l
   // A repetition says nothing about a holder that has attached since.
   const Result<proto::VolumeRecord> found = load_volume(draft, request.name(), request.volume_id());
   const bool is_repeated = found && has_taken_effect(draft, *found, request.request_token());
+  if (found && !is_repeated && !found->is_clean() && get_takeover_revision(*found) != 0 &&
+      !is_member(*found, request.holder()) && found->writer() != request.holder()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' was last attached to {}, not to {}. Use --machine-is-off with "
+                      "that gateway, and only if no earlier holder can run any more",
+                      found->name(), found->holder().empty() ? found->writer() : found->holder(),
+                      request.holder());
+  }
   return release_volume(draft, leases, request, now).map([&](proto::VolumeInfo info) {
     if (!is_repeated) {
       proto::VolumeRecord volume = *draft.find_volume(info.volume_id());
