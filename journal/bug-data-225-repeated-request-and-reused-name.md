@@ -17,7 +17,8 @@
     and the name's last release, from a table of 262,144 hashes in memory. It can refuse needlessly only if the volume has changed too.
   - The first version let a request proceed if its name selected nothing at the check. `test_random_catalog.py` found at once that a volume can take the
     name just afterwards. Such a request now gets 404.
-- **What cannot be fixed.** A copy that no monitor could record, and that has no sequence, leaves no trace. Its repetition has the same bytes as a new
-  request for the later volume, in the same state of the cluster, so no server can treat the two differently. Requiring the header would break released clients.
+- **What remains (open).** A copy that no leader could record, and that has no sequence, leaves no trace in the cluster's state. Its repetition has the same bytes as a new
+  request for the later volume. Requiring the header would break released clients. A second reader found that this proves less than was first claimed: a monitor
+  that answered 503 could remember the key and its last sequence, which would cover a repetition on that monitor. That was not built.
 - **Cost.** One query per name for a request with a sequence.
 - **Test.** `test_request_with_a_sequence_spares_later_targets_of_its_names`. `test_random_catalog.py` finds it on 0.3.0.

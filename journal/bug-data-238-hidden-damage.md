@@ -21,4 +21,6 @@ It need mark nothing, because none that changes content can end without one.
 | Lost index page, undecided write | A member that supplies the blocks, or an overwrite | The acknowledged one |
 | The same, given up | Nothing. `damage accept-loss` takes the finding from the leader, and the server needs a new incarnation. | |
 
+A second reader found a gap, which was not tested: losing the disk during the outage also ends a quarantine finding.
+
 **Tests.** `test_damage_limits.py`, and `alter_more_blocks_than_findings` with the mutation `r11_omit_altered_counts`. The separate lists have none.

@@ -6,7 +6,7 @@
 
 namespace kobalt {
 
-/// Fails with kConflict if a loss or a repair may have altered the content of any volume since
+/// Fails with kFenced if a loss or a repair may have altered the content of any volume since
 /// `read_sequence`, a StateSequence.sequence.
 inline Result<void> check_unaltered_since(Session& session, std::uint64_t read_sequence) {
   return session.call_monitor(kGetSequence, {}).and_then([&](const proto::StateSequence& state) {

@@ -197,7 +197,7 @@ struct AttachedImport {
                          {header.snapshot, should_keep_base(snapshots) ? header.base_snapshot : "",
                           read_sequence})
         .map_error([&](Error error) {
-          return error.code == ErrorCode::kConflict ? describe_abort(std::move(error)) : error;
+          return error.code == ErrorCode::kFenced ? describe_abort(std::move(error)) : error;
         })
         .and_then([&](const proto::VolumeInfo& info) {
           is_committed = true;

@@ -103,7 +103,7 @@ class AlterationWarning {
     }
     if (const Result<void> checked = check_unaltered_since(session_, start_sequence_); !checked) {
       session_.get_front_end().show_warning(
-          checked.error().code == ErrorCode::kConflict
+          checked.error().code == ErrorCode::kFenced
               ? fmt::format("a loss or a repair may have altered {} during the export", name_)
               : fmt::format("it is unknown whether a loss has altered {} during the export: {}",
                             name_, checked.error().message));

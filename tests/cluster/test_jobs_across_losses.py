@@ -99,7 +99,7 @@ def test_delta_import_fails_if_its_base_is_lost_during_the_check(replicas, tmp_p
     with start_transfer(cluster, "import", tmp_path / "2.delta", "copy") as process:
         wait_until_attached(cluster, "copy")
         cluster.accept_loss()
-        wait_for_failure(process)
+        assert "nothing was imported" in wait_for_failure(process)
     assert "2" not in [entry["name"] for entry in cluster.query_json("snapshot", "list", "copy")]
     check_contents(cluster, "copy", b"0" * MIB)
 

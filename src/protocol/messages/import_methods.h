@@ -10,11 +10,11 @@ namespace kobalt {
 /// The snapshot that exists while an import runs on a cluster without Feature::kAtomicImport.
 inline constexpr const char* kImportMarker = "kobalt-incomplete-import";
 
-/// Fails with kConflict if content that was read after `read_sequence` may have been altered since.
+/// Fails with kFenced if content that was read after `read_sequence` may have been altered since.
 inline Result<void> check_alteration_sequence(std::uint64_t alteration_sequence,
                                               std::uint64_t read_sequence) {
   if (alteration_sequence > read_sequence) {
-    return make_error(ErrorCode::kConflict,
+    return make_error(ErrorCode::kFenced,
                       "a loss or a repair may have altered the volume during the command");
   }
   return {};
