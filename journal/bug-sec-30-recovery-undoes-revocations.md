@@ -13,3 +13,4 @@
   not built; the command tells the operator to repeat recent revocations.
 - **Tests.** `test_revocations_outlast_the_recovery`, and `LaterArchiveReplacesOlderExemption`, `LaterArchiveKeepsRevocationFromAfterRecovery` and `SnapshotGrantsEnd`
   of `OutdatedRecoveryTest`.
+  `tests/known_bugs/test_outdated_recovery_bugs.py` shows what remains.

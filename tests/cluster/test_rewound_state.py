@@ -35,6 +35,21 @@ def run_for_other_volumes(cluster, *arguments):
         list(executor.map(run_kobalt, range(OTHER_VOLUME_COUNT)))
 
 
+def lose_deletion_of_origin_snapshot(cluster):
+    """Returns the stopped replicas. The blocks of `clone` are [1, 0], and of `origin` [2, 2]."""
+    cluster.create_volume("origin", MIB)
+    write_blocks(cluster, "origin", {0: 1})
+    cluster.run_kobalt("snapshot", "create", "origin@first")
+    cluster.run_kobalt("volume", "clone", "origin@first", "clone")
+    cluster.wait_until_healthy()
+    outdated_name = stop_server_without_data(cluster)
+    cluster.run_kobalt("volume", "flatten", "clone")
+    cluster.run_kobalt("snapshot", "delete", "origin@first")
+    write_blocks(cluster, "origin", {0: 2, 1: 2})
+    cluster.wait_until_healthy()
+    return recover_from_server(cluster, outdated_name)
+
+
 def test_revocations_outlast_the_recovery(start_cluster):
     """SEC-30 and SEC-60."""
     cluster = start_cluster(**SETTINGS, gateways=2, restricted_gateways=True)
@@ -110,6 +125,24 @@ def test_deletions_outlast_any_number_of_later_ones(start_cluster, is_accepted_e
     )
     cluster.run_kobalt("volume", "accept", "--all")
     assert list_names(cluster, "snapshot", "list", "other-0") == []
+
+
+def test_deleted_snapshot_of_an_accepted_clone_does_not_return(start_cluster):
+    """DATA-228."""
+    cluster = start_cluster(**SETTINGS)
+    replica_names = lose_deletion_of_origin_snapshot(cluster)
+    cluster.run_kobalt("volume", "accept", "--all")
+    cluster.try_start_processes(*replica_names, "--timeout=2s")
+    wait_until(
+        lambda: "first" not in list_names(cluster, "snapshot", "list", "origin"),
+        "the deletion is repeated",
+    )
+    cluster.wait_until_healthy()
+    assert "first" in cluster.run_refused("volume", "clone", "origin@first", "other")
+    assert export_values(cluster, "origin") == [2, 2]
+    assert export_values(cluster, "clone")[0] == 1
+    for name in ("clone", "origin"):
+        cluster.run_kobalt("volume", "delete", name)
 
 
 def test_override_that_would_fence_running_guests_needs_its_own_option(start_cluster):

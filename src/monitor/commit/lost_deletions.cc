@@ -6,6 +6,7 @@
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/catalog/hidden_origins.h"
+#include "monitor/catalog/origins.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_deletion.h"
 #include "monitor/catalog/volume_record.h"
@@ -63,6 +64,21 @@ bool LostDeletions::remove_deleted_snapshots(proto::VolumeRecord& volume,
   return volume.snapshots_size() < previous_count;
 }
 
+bool LostDeletions::hide_deleted_origins(ChangeDraft& draft, proto::VolumeRecord& volume) const {
+  bool has_changed = false;
+  for (proto::SnapshotRecord& snapshot : *volume.mutable_snapshots()) {
+    if (snapshot.info().clone_count() > 0 && !snapshot.is_hidden() &&
+        has_deleted_snapshot(volume.volume_id(), snapshot.layers())) {
+      hide_snapshot(snapshot, snapshot.info().name());
+      has_changed = true;
+    }
+  }
+  if (has_changed) {
+    rename_origins(draft, volume);
+  }
+  return has_changed;
+}
+
 bool LostDeletions::repeat_volume_deletions(ChangeDraft& draft, LeaseTable& leases, Scope scope,
                                             proto::VolumeRecord volume) const {
   const VolumeId volume_id = volume.volume_id();
@@ -73,6 +89,10 @@ bool LostDeletions::repeat_volume_deletions(ChangeDraft& draft, LeaseTable& leas
   }
   const bool is_origin_deleted = !is_in_use && has_deleted_origin(volume);
   bool has_changed = remove_deleted_snapshots(volume, is_origin_deleted);
+  // An accepted clone may have new data, so it keeps its origin, as after a deferred deletion.
+  if (is_in_use && draft.is_enabled(Feature::kHiddenOrigins)) {
+    has_changed |= hide_deleted_origins(draft, volume);
+  }
   // Its deletion required that the clone was flattened, and that no snapshot used it.
   if (is_origin_deleted && volume.uses_origins()) {
     volume.set_uses_origins(false);

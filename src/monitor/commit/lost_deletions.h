@@ -35,6 +35,8 @@ class LostDeletions {
   [[nodiscard]] bool has_deleted_origin(const proto::VolumeRecord& volume) const;
   /// Returns whether there was one.
   bool remove_deleted_snapshots(proto::VolumeRecord& volume, bool is_origin_deleted) const;
+  /// Hides the deleted snapshots that have clones. Returns whether there was one.
+  bool hide_deleted_origins(ChangeDraft& draft, proto::VolumeRecord& volume) const;
   /// Returns whether it has edited the volume.
   bool repeat_volume_deletions(ChangeDraft& draft, LeaseTable& leases, Scope scope,
                                proto::VolumeRecord volume) const;
