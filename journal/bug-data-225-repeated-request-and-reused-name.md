@@ -22,3 +22,4 @@
   that answered 503 could remember the key and its last sequence, which would cover a repetition on that monitor. That was not built.
 - **Cost.** One query per name for a request with a sequence.
 - **Test.** `test_request_with_a_sequence_spares_later_targets_of_its_names`. `test_random_catalog.py` finds it on 0.3.0.
+  `tests/known_bugs/test_unrecorded_request_bugs.py` shows what remains.

@@ -15,7 +15,7 @@
 - **Fix.** Such a start counts as a takeover. The other machine finds the mark, and exits before the disk is opened.
 - **Cost.** A server that starts before `cluster recover` opens its disks 4 s later.
 - **Open.** A write that the device or its path delays for over a second still arrives after the takeover. Only a refusal excludes that, and without the monitors nothing says that
-  the machine is another one. The disk would have to record its machine, which is a new format and was not built. No test reproduces the delay on this route.
+  the machine is another one. The disk would have to record its machine, which is a new format and was not built. `tests/known_bugs/test_shared_disk_bugs.py` shows the late write.
 
 ## Two stopped clocks allow a stale read
 

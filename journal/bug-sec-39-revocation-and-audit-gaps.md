@@ -11,3 +11,4 @@
 - **Limits.** A server that hears from no monitor and no peer still honours the grant. Only a lease on grants would end that, and attached volumes would then stop
   with the monitors. An export's entry is the word of the program that exports: a client credential can read a snapshot without it.
 - **Tests.** `test_access_accounting.py`.
+  `tests/known_bugs/test_revocation_bugs.py` shows what remains.

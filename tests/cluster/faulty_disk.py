@@ -33,6 +33,8 @@ class DiskFaults:
     # A read fails if it includes one of these byte offsets.
     unreadable_offsets: tuple[int, ...] = ()
     is_hung: bool = False
+    # Writes that contain these bytes, in hexadecimal, hang until the faults are replaced.
+    hung_write_marker: str = ""
     # Bounds each operation's hang. Killing a process waits for its pending operations.
     max_hang_seconds: float | None = None
     # Each operation waits for a random time of up to this, concurrently with the others.
@@ -163,6 +165,9 @@ class DiskFileSystem(fusepy.Operations):
 
     def write(self, _path, data, offset, _handle):
         with self.condition:
+            if (marker := self.faults.hung_write_marker) and bytes.fromhex(marker) in data:
+                self.fault_count += 1
+                self.condition.wait_for(lambda: self.faults.hung_write_marker != marker)
             self.begin_operation(self.faults.write_error_probability)
             if bytes.fromhex(self.faults.lost_write_marker) not in data:
                 self.cache_write(offset, data)
