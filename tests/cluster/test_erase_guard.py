@@ -1,6 +1,7 @@
 """`kobalt disk erase` while the monitors have an outdated or a new state."""
 
 import shutil
+import time
 
 import pytest
 from dev_cluster import MIB, wait_until
@@ -8,6 +9,8 @@ from test_recovery_with_blank_server import found_second_cluster
 from verified_load import NEW_BLOCK, connect_nbd, write_range
 
 OPTIONS = {"disks": 1, "disk_size": "128M", "partitions": 16}
+# How long `disk erase` waits for the servers' reports before it refuses.
+REPORT_TIMEOUT_SECONDS = 10
 
 
 def write_block(cluster):
@@ -44,6 +47,13 @@ def test_disk_of_a_removed_server_is_erased_after_a_recovery(start_cluster):
     cluster.try_start_processes("etcd-1", "monitor-1", "--timeout=3s")
     cluster.wait_for_status_error("cluster recover")
     cluster.run_kobalt("cluster", "recover")
+    cluster.wait_until_healthy()
+    cluster.kill_processes("server-3")
+    wait_until(lambda: cluster.get_status()["partitions"]["degraded"], "server 3 is down")
+    start_time = time.monotonic()
+    assert "three copies" in cluster.run_refused("disk", "erase", path)
+    assert time.monotonic() - start_time >= REPORT_TIMEOUT_SECONDS - 1
+    cluster.start_processes("server-3")
     cluster.wait_until_healthy()
     cluster.run_kobalt("disk", "erase", path)
 

@@ -75,6 +75,19 @@ def test_machine_is_off_must_name_the_last_holder(cluster):
         assert detach.wait(TIMEOUT_SECONDS) == 0
 
 
+def test_volume_of_a_machine_that_is_off_is_detached_with_two_killed_replicas(cluster):
+    write_range(connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES)), 0, OLD_BLOCK)
+    names = cluster.locate_replicas(0)[:2]
+    cluster.kill_processes("gateway-1", *names)
+    cluster.run_kobalt(*FORCED_DETACH, "--machine-is-off")
+    uri = cluster.attach_volume("disk", *SECOND_GATEWAY)
+    cluster.try_start_processes(*names, "--timeout=1s")
+    handle = connect_nbd(uri)
+    assert read_range(handle, 0, BLOCK_BYTES) == OLD_BLOCK
+    write_range(handle, 0, NEW_BLOCK)
+    assert read_range(handle, 0, BLOCK_BYTES) == NEW_BLOCK
+
+
 @pytest.mark.parametrize("attach_options", [SECOND_GATEWAY, (*THIRD_GATEWAY, "--migrate")])
 def test_attach_after_a_failed_forced_attach_waits_for_a_fenced_quorum(
     start_cluster, attach_options

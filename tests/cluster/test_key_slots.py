@@ -130,9 +130,17 @@ def test_removed_server_stays_until_its_rebuild_has_ended(start_cluster):
     (path,) = cluster.get_disk_paths("server-4")
     survivor_names = ("server-1", "server-2", "server-3")
     for name in survivor_names:
-        throttle_disk(cluster, name, bytes_per_second=MIB)
+        # The copy of one chunk takes 32 s.
+        throttle_disk(cluster, name, bytes_per_second=MIB // 8)
     cluster.kill_processes("server-4")
     cluster.run_kobalt("server", "remove", 4)
+    cluster.wait_until_replaced("server-4")
+    slots = read_slots(path)
+    assert "may still need copies" in cluster.run_refused("disk", "erase", path)
+    assert read_slots(path) == slots
+    assert cluster.get_status()["partitions"]["degraded"] > 0
+    for name in survivor_names:
+        throttle_disk(cluster, name, bytes_per_second=MIB)
     wait_until(lambda: "server-4" not in cluster.list_servers(), "server 4 has left")
     assert cluster.get_status()["partitions"]["degraded"] == 0
     for name in survivor_names:
