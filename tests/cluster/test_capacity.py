@@ -130,6 +130,30 @@ def test_reads_overwrites_and_discards_succeed_with_one_replica_full_and_one_dow
     assert has_last_block
 
 
+def test_writes_that_a_full_replica_refuses_just_after_an_attach_stay_readable(start_cluster):
+    cluster = start_cluster(servers=3, disks=1, disk_size="256M", partitions=256)
+    cluster.run_dev("add", "--servers=1", "--disk-size=96M")
+    cluster.run_kobalt("server", "remove", 3)
+    cluster.expected_exits.add("server-3")
+    cluster.wait_until_healthy()
+    filler = connect_nbd(cluster.create_and_attach_volume(96 * MIB, "filler"))
+    for index in range(96):
+        write_range(filler, index * MIB, random.randbytes(MIB))
+    wait_until(lambda: cluster.list_servers()["server-4"]["disks"][0]["is_full"], "a disk is full")
+    pieces = [random.randbytes(MIB) for _ in range(32)]
+    uri = cluster.create_and_attach_volume(len(pieces) * MIB)
+    # The servers do not hear of the attachment's generation meanwhile.
+    cluster.pause_processes(*cluster.get_names("monitor"))
+    handle = connect_nbd(uri)
+    for index, piece in enumerate(pieces):
+        write_range(handle, index * MIB, piece)
+    cluster.resume_processes(*cluster.get_names("monitor"))
+    cluster.run_kobalt("snapshot", "create", "filler@1")
+    cluster.kill_processes("server-1", "gateway-1")
+    cluster.start_processes("gateway-1")
+    verify_pieces(wait_for_export(uri), pieces)
+
+
 def test_read_of_refused_writes_succeeds_with_one_replica_full_and_one_down(start_cluster):
     cluster = start_cluster(servers=3, disks=1, disk_size=DISK_BYTES, partitions=16)
     os.truncate(cluster.get_disk_paths("server-1")[0], 4 * DISK_BYTES)

@@ -5,8 +5,9 @@ namespace kobalt {
 void AcknowledgedWrites::record_hint(const ClusterView& view, const Caller& caller,
                                      const proto::HintRepairRequest& request) {
   for (const proto::AcknowledgedWrite& write : request.acknowledged_writes()) {
+    // The server also admits the writes of the next generation before it hears of that.
     if (view.may_write_volume(caller, write.volume_id()) &&
-        write.generation() <= view.get_issued_generation(write.volume_id())) {
+        write.generation() <= std::uint64_t{1} + view.get_issued_generation(write.volume_id())) {
       record_write({write.volume_id(), write.chunk_index()}, {write.generation(), write.sequence()},
                    write.covers_lower_versions());
     }
