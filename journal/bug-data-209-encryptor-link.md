@@ -13,3 +13,8 @@
 - **Cost.** One `readlink` per device and second. A forced upload of an attached encrypted volume fails if `cinder-volume` runs on the guest's host.
 - **Tests.** `check_link_to_encryptor_is_kept` in `test_kernel_device_users.py`, and `test_attachment_that_cinder_has_no_record_of_gets_no_second_user`.
   No test runs Nova with an encrypted type.
+
+**First attempt.** Any record of a kept device skipped the driver's refusal. An independent test, run by a model, ended a second attachment on the
+guest's host, and a forced upload then read plaintext. The check is now skipped only if the record's attachment count is 0 and Cinder has no attachment
+on that host ([DATA-239](bug-data-239-second-users.md) has the test). By reading, a gap remains: while the volume has a reserved attachment, the
+driver cannot tell a copy from that attachment's guest, and does not refuse it.

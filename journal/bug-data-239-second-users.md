@@ -11,6 +11,13 @@
 - **Cost.** An attachment that Cinder has lost needs `kobalt volume detach`. The driver cannot know that no guest uses it.
 - **Tests.** `test_attachment_that_cinder_has_no_record_of_gets_no_second_user` and `test_kernel_device_is_attached_migrated_and_evacuated`.
 
+**First attempt.** It took every record of a kept device to mean that the device is unused, but each detach that left another user wrote one. An
+independent test, run by a model, made a forced upload on the guest's host, and after `reset-state` a second guest got the device. The record now has
+the remaining attachment count. A copy does not write it, and only a count of 0 allows a reuse or an automatic detach
+(`test_kept_device_with_remaining_attachment_gets_no_second_user`). An empty record of 0.3.0 counts as 1, so its device needs `kobalt volume detach`, as
+does that of a copy which Cinder started with the record of an already detached guest. Two detaches with equal connectors cannot be told from a
+repeated one, so a repeated detach followed by `reset-state` still allows a second guest.
+
 ## A second attach replaced the device of an interrupted one
 
 - **Symptom.** A restart completed an interrupted attach, a program used the device, and an attach with `--protocol nbd` then removed it.

@@ -239,3 +239,26 @@ def test_attachment_that_cinder_has_no_record_of_gets_no_second_user(cluster, dr
     assert "is encrypted" in refused["error"]
     driver.call_method("clear_download", None, volume)
     driver.call_method("delete_volume", volume)
+
+
+def test_kept_device_with_remaining_attachment_gets_no_second_user(cluster, driver):
+    copy_connector = {"host": "gateway-1"}
+    guest_connector = copy_connector | {"mountpoint": "/dev/vdb"}
+    volume = make_volume() | {"encryption_key_id": str(uuid.uuid4())}
+    driver.call_method("create_volume", volume)
+    cluster.attach_volume(get_name(volume))
+    attached = volume | make_attachments(guest_connector)
+    resized = volume | make_attachments(guest_connector, guest_connector)
+    # `reset-state` has deleted the guest's attachment, and a second guest has reserved one.
+    reserved = volume | make_attachments(None)
+    for state, connector in ((attached, copy_connector), (resized, guest_connector)):
+        assert driver.call_method("terminate_connection", state, connector)
+        refused = driver.try_method("initialize_connection", reserved, guest_connector)
+        assert "no record" in refused["error"]
+        refused = driver.try_method("initialize_connection", attached, copy_connector)
+        assert "is encrypted" in refused["error"]
+        assert "is attached" in driver.try_method("delete_volume", volume)["error"]
+    # A repetition of the detach reduces the recorded attachment count to 0.
+    assert driver.call_method("terminate_connection", resized, guest_connector)
+    refused = driver.try_method("initialize_connection", attached, copy_connector)
+    assert "is encrypted" in refused["error"]

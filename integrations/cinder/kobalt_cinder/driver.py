@@ -165,7 +165,9 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
             for attachment in volume.volume_attachment
         )
         is_kept = gateway_name in self._kept_devices.list_gateway_names(volume.name)
-        if not is_kept and gateway_name in self._fetch_gateway_names(volume):
+        # A repeated detach is counted twice, so an attachment in Cinder overrides the record.
+        is_unused = is_kept and not self._list_connectors(volume, gateway_name)
+        if not is_unused and gateway_name in self._fetch_gateway_names(volume):
             self._check_device_reusable(volume, gateway_name, is_for_guest)
         self._kept_devices.remove_device(volume.name, gateway_name)
         self._detach_unused_devices(volume)
@@ -182,7 +184,10 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
         if connector:
             self._copy_connections.discard((volume.name, self._get_gateway_name(connector)))
         if connector and self._has_other_attachment(volume, connector):
-            self._kept_devices.add_device(volume.name, self._get_gateway_name(connector))
+            gateway_name = self._get_gateway_name(connector)
+            # The end of a copy by Cinder does not change the attachment count.
+            if connector in (connectors := self._list_connectors(volume, gateway_name)):
+                self._kept_devices.add_device(volume.name, gateway_name, len(connectors))
             return True
         for gateway_name in self._fetch_gateway_names(volume):
             if not connector or gateway_name == self._get_gateway_name(connector):
