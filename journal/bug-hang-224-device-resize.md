@@ -10,6 +10,11 @@
 - **Cost.** A device grows at least 60 ms later, up to 3 s later after a reconnect under load, and not while a request is stuck.
 - **Test.** `check_growth_waits_for_stuck_request` in `test_kernel_device_users.py` checks the order on Linux 6.1, which does not freeze.
 
+**First attempt.** No barrier checks the requests that arrive during the last one, and a rate limit prolonged that barrier to the delay of its whole
+queue. An independent test, run by a model, froze a device with `--iops 1` and four readers, in an order that 0.3.0 passed. The rate limit now admits the
+waiting requests when the last barrier starts, so it lasts one request's latency (`check_rate_limit_does_not_hide_stuck_request`). They are still charged,
+so the next requests wait longer once. Admitting them at every barrier would triple that delay.
+
 ## What remains
 
 The kernel has no way to resize only if the queue is empty. A request can lose its quorum between the last barrier and the freeze, and then

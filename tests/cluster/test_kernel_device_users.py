@@ -105,6 +105,46 @@ def check_growth_waits_for_stuck_request(cluster, host):
     wait_until(lambda: read_size_bytes(host, paths["stuck"]) > volume_bytes, "the other one grows")
 
 
+def check_rate_limit_does_not_hide_stuck_request(cluster, host):
+    """The device grows before a read without a quorum is submitted, or after it has completed."""
+
+    def format_read(chunk_index):
+        block_index = chunk_index * CHUNK_BYTES // 4096
+        return f"dd if={path} of=/dev/null bs=4k count=1 skip={block_index} iflag=direct 2>&-"
+
+    def count_reads():
+        return int(host.run_command("wc -l </read-log"))
+
+    def wait_for_reads(read_count):
+        wait_until(lambda: count_reads() >= read_count, f"{read_count} reads complete")
+
+    reader_count = 4
+    cluster.create_volume("limited", 64 * CHUNK_BYTES)
+    path = cluster.attach_volume("limited", *AS_DEVICE)
+    healthy_names = set(cluster.locate_replicas(0, "limited"))
+    for stuck_index in range(1, 64):
+        names = set(cluster.locate_replicas(stuck_index * CHUNK_BYTES, "limited")) - healthy_names
+        if len(names) >= 2:
+            break
+    host.run_command(f"exec 4<{path}; touch /read-log /run-readers")
+    cluster.run_kobalt("volume", "limit", "limited", "--iops", 2)
+    loop_command = f"while [ -e /run-readers ] && {format_read(0)}; do echo >>/read-log; done"
+    host.run_command(f"({loop_command}) 3>&- >/dev/null 2>&1 & " * reader_count)
+    wait_for_reads(2 * reader_count)
+    cluster.run_kobalt("volume", "resize", "limited", "--size", 128 * CHUNK_BYTES)
+    initial_read_count = count_reads()
+    cluster.pause_processes(*names)
+    # Each barrier has one read of each reader, so this is the start of the third one.
+    wait_for_reads(initial_read_count + 2 * reader_count + 1)
+    host.run_command(f"{format_read(stuck_index)} 3>&- & reader_pid=$!; sleep 0.5")
+    expected_size_bytes = read_size_bytes(host, path)
+    wait_for_reads(initial_read_count + 4 * reader_count)
+    assert read_size_bytes(host, path) == expected_size_bytes
+    cluster.resume_processes(*names)
+    host.run_command("rm /run-readers; wait $reader_pid")
+    wait_until(lambda: read_size_bytes(host, path) == 128 * CHUNK_BYTES, "the device grows")
+
+
 def check_used_device_of_interrupted_attach_is_kept(cluster, host):
     def get_volume():
         return cluster.query_json("volume", "info", "unclaimed")
@@ -162,6 +202,7 @@ def test_kernel_device_users(start_cluster, tmp_path):
         check_external_journal_is_not_detached(cluster, host, tmp_path)
         check_shared_device_writes_cached_data(cluster, host)
         check_growth_waits_for_stuck_request(cluster, host)
+        check_rate_limit_does_not_hide_stuck_request(cluster, host)
         check_device_of_other_owner_is_detached(cluster, host)
         check_used_device_of_interrupted_attach_is_kept(cluster, host)
 

@@ -55,8 +55,15 @@ void DeviceResizer::poll_requests() {
     const bool may_resize = pause_count_ == 0 && has_barrier_ended(growth_->index);
     ended_barrier_count_ = may_resize ? ended_barrier_count_ + 1 : 0;
     barrier_request_count_ = executor_.get_submitted_count();
-    if (ended_barrier_count_ >= kBarrierCount && registry_.try_begin_resize()) {
-      start_resize(*growth_);
+    if (ended_barrier_count_ == kBarrierCount - 1) {
+      // No barrier checks the requests that arrive during the last one, so the rate limit must not
+      // prolong it.
+      volume.admit_waiting_operations();
+    } else if (ended_barrier_count_ == kBarrierCount) {
+      ended_barrier_count_ = 0;
+      if (registry_.try_begin_resize()) {
+        start_resize(*growth_);
+      }
     }
   }
   poll_timer_.start(kPollInterval, [this] { poll_requests(); });
