@@ -8,3 +8,8 @@
 - **Cost.** A snapshot's device is now opened too. The first open reads the partition table, and so needs a quorum for the first chunk.
 - **Limit.** Without `CAP_DAC_OVERRIDE`, a device of another owner gets only the checks in sysfs ([PROMISE-75](bug-promise-75-device-owner-and-max-part.md)).
 - **Test.** `check_external_journal_is_not_detached` in `test_kernel_device_users.py`. The guest's kernel has no module for loop devices, so that check is untested.
+
+**First attempt.** It compared only the text of `loop/backing_file`, which is the path that `losetup` was given. An independent test, run by a model, set
+up a loop device through a bind mount, and through a second device node, and the detach succeeded under a mounted file system. The child process now also
+compares each loop device's `lo_rdevice` with the numbers of the device and its partitions. It skips a loop device that it may not open. That test's
+script checked the fix on Linux 6.12. The project has no test of it, for lack of the module.

@@ -3,6 +3,9 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <linux/loop.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -61,9 +64,35 @@ std::vector<fs::path> list_holders(const fs::path& directory) {
   return holders;
 }
 
+/// `loop/backing_file` has the path that losetup was given, which may be a bind mount or a second
+/// node, so this compares device numbers. It may block on the file system of any backing file.
+Result<void> check_loop_devices(const std::string& device_path) {
+  struct stat device_status{};
+  if (::stat(device_path.c_str(), &device_status) != 0) {
+    return make_system_error(ErrorCode::kIoError, "cannot read the number of " + device_path);
+  }
+  for (const fs::path& directory : list_directory("/sys/block")) {
+    if (std::error_code error; !fs::exists(directory / "loop", error)) {
+      continue;
+    }
+    const std::string loop_path = "/dev" / directory.filename();
+    const FileDescriptor file(::open(loop_path.c_str(), O_RDONLY));
+    loop_info64 loop_status{};
+    if (file.is_open() && ::ioctl(file.get_number(), LOOP_GET_STATUS64, &loop_status) == 0 &&
+        loop_status.lo_rdevice == device_status.st_rdev) {
+      return make_error(ErrorCode::kInUse, "{} is part of {}; deactivate that first", device_path,
+                        loop_path);
+    }
+  }
+  return {};
+}
+
 Result<void> flush_and_check_claims(std::uint32_t index) {
   for (const fs::path& directory : list_device_and_partitions(index)) {
     const std::string path = "/dev" / directory.filename();
+    if (Result<void> result = check_loop_devices(path); !result) {
+      return result;
+    }
     const FileDescriptor file(::open(path.c_str(), O_RDONLY));
     if (!file.is_open() && errno == EACCES) {
       ::sync();
