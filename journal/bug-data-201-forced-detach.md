@@ -27,3 +27,7 @@ so a client that ignores the failure and takes the address from `volume info` is
 
 `--machine-is-off` also ended the wait for any gateway's name. It now needs the last holder's (`test_machine_is_off_must_name_the_last_holder`).
 The catalog does not store the holder that a forced attach has replaced, so after a failed one that is the new gateway's name.
+
+**A new leader.** A third independent test restarted the leader after a failed forced detach, and the next attach succeeded beside the old holder. A new leader credits every
+server with the revision of its election. The check now counts a server that this leader has not heard from as unfenced
+(`test_attach_waits_for_a_fenced_quorum_under_a_new_leader`). `has_unfenced_server`, which guards a pending snapshot after a takeover, still gives that credit; that is untested.

@@ -24,3 +24,6 @@ So a backup that needs only a readable part of the pack is unlisted although it 
 Heavy throttling, or an outage of a part of the storage, can still look like damage, and unlists a backup until its next check. A queued restore survived those in 0.3.0, so only its last attempt concludes damage from `unavailable`.
 A read during an outage now fails after 12 s instead of 6 s.
 Tests: `test_backup_read_errors.py` and `PackCheckingStoreTest`.
+
+**An unreadable template manifest.** The check of a clone's template failed every later backup while the target did not send that manifest, which an independent test showed.
+No restore reads it, so the check now passes (`test_unreadable_manifest_of_a_template_does_not_stop_its_clones`).

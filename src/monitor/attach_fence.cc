@@ -50,8 +50,13 @@ Result<void> check_takeover_fence(Leader& leader, const proto::VolumeRecord& vol
   if (volume.is_clean() || is_mutated("r3_skip_takeover_fence")) {
     return {};
   }
+  const std::uint64_t revision = get_takeover_revision(volume);
   return check_fence(leader.get_state().get_map(), volume, [&](ServerId server_id) {
-    return leader.get_distributor().is_unfenced(server_id, get_takeover_revision(volume));
+    // Until it hears from a server, a new leader credits it with the revision of its election.
+    const ServerView& view = leader.get_tracker().get_view(server_id);
+    const bool is_unheard = view.contact_time == Duration::zero() && !view.is_stopped;
+    return (is_unheard && revision != 0) ||
+           leader.get_distributor().is_unfenced(server_id, revision);
   });
 }
 

@@ -63,6 +63,20 @@ def test_unreadable_data_pack_is_sent_again(target, s3, command):
     assert target.list_ids() == [damaged_id, backup["id"]]
 
 
+def test_unreadable_manifest_of_a_template_does_not_stop_its_clones(target, s3):
+    cluster = target.cluster
+    image = ModelVolume.create_random(cluster, "image", MIB)
+    cluster.run_kobalt("snapshot", "create", "image@v1")
+    cluster.run_kobalt("volume", "clone", "image@v1", "vm")
+    target.create_backup("vm")
+    (template_id,) = {key.split("/")[1] for key in s3.objects if key.startswith("pins/")}
+    manifest_key = f"backups/{template_id.replace('-', '/')}.manifest"
+    assert manifest_key in s3.objects
+    fail_reads(s3, manifest_key)
+
+    target.check_restore(target.create_backup("vm")["id"], image.contents)
+
+
 def test_unreadable_index_pack_does_not_stop_backups(target, s3):
     volume = ModelVolume.create_random(target.cluster, "vm", MIB)
     target.create_backup("vm")

@@ -51,6 +51,26 @@ def test_detach_and_next_attach_wait_for_a_fenced_quorum(cluster, attach_options
         write_range(handle, 0, NEW_BLOCK)
 
 
+def test_attach_waits_for_a_fenced_quorum_under_a_new_leader(cluster):
+    handle, names = pause_holder_with_two_replicas(cluster)
+    with cluster.start_kobalt(*FORCED_DETACH) as detach:
+        wait_until(
+            lambda: not cluster.query_json("volume", "info", "disk")["holder"], "it is released"
+        )
+        detach.kill()
+    monitor_names = cluster.get_names("monitor")
+    cluster.kill_processes(*monitor_names)
+    cluster.try_start_processes(*monitor_names, "--timeout=1s")
+    cluster.create_volume("proof-of-quorum", CHUNK_BYTES)
+    with cluster.start_kobalt("volume", "attach", "disk", *SECOND_GATEWAY) as attach:
+        check_command_waits(attach)
+        cluster.resume_processes(names[0])
+        assert attach.wait(TIMEOUT_SECONDS) == 0
+    cluster.resume_processes("gateway-1", names[1])
+    with pytest.raises(nbd.Error):
+        write_range(handle, 0, NEW_BLOCK)
+
+
 def test_volume_of_a_machine_that_is_off_is_attached_without_a_fenced_quorum(cluster):
     _, names = pause_holder_with_two_replicas(cluster)
     cluster.kill_processes("gateway-1")
