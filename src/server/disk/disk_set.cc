@@ -16,6 +16,9 @@ namespace kobalt {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
+constexpr const char* kUnknownDiskMessage =
+    "it has served, and the monitors have no record of it; was etcd wiped or restored from a "
+    "backup? If no cluster needs the disk, run `kobalt disk erase --cluster-is-gone`";
 
 Error make_rollback_error() {
   return {ErrorCode::kCorrupted, "it has lost writes that it had confirmed"};
@@ -154,12 +157,28 @@ bool DiskSet::is_retired(std::uint64_t disk_id) const {
          (has_registration_ && keys_.is_erased(disk_id) && find_registered(disk_id) == nullptr);
 }
 
+bool DiskSet::is_unknown(const Disk& disk) const {
+  const std::uint64_t disk_id = disk.get_disk_id();
+  return disk.may_have_served() && find_registered(disk_id) == nullptr &&
+         !removed_disk_ids_.contains(disk_id) && !is_retired(disk_id);
+}
+
+bool DiskSet::has_unknown_disk() const {
+  return std::ranges::any_of(
+      disks_, [this](const Disk* disk) { return is_listed(*disk) && is_unknown(*disk); });
+}
+
+void DiskSet::learn_removed_disks(const google::protobuf::RepeatedField<std::uint64_t>& disk_ids) {
+  removed_disk_ids_.insert(disk_ids.begin(), disk_ids.end());
+  context_.handle_change();
+}
+
 bool DiskSet::may_format(const Disk& disk) const {
   return !disk.needs_erasure() && may_overwrite(disk);
 }
 
 bool DiskSet::may_overwrite(const Disk& disk) const {
-  if (disk.get_formattable_bytes() == 0 || !is_listed(disk)) {
+  if (disk.get_formattable_bytes() == 0 || !is_listed(disk) || is_unknown(disk)) {
     return false;
   }
   if (is_needed(disk.get_disk_id())) {
@@ -237,6 +256,9 @@ proto::DiskHeartbeat DiskSet::build_heartbeat() const {
   }
   for (const Disk* disk : unregistered) {
     proto::DiskReport& report = *heartbeat.add_disks() = disk->build_report();
+    if (is_unknown(*disk)) {
+      report.set_error(kUnknownDiskMessage);
+    }
     if (report.disk_id() == 0) {
       report.set_disk_id(compute_content_hash(to_byte_span(disk->get_path())) +
                          context_.options.server_id);
@@ -426,9 +448,11 @@ void DiskSet::add_disk(const std::string& path, Callback<void> callback) {
   }
   Disk& disk = find_or_add_disk(path);
   disk.open_disk(OpenMode::kProbe, [this, &disk, callback = std::move(callback)]() mutable {
-    if (disk.get_status() != DiskStatus::kOpen && disk.get_formattable_bytes() == 0) {
+    const bool is_refused_device =
+        disk.get_status() != DiskStatus::kOpen && disk.get_formattable_bytes() == 0;
+    if (is_refused_device || is_unknown(disk)) {
       callback(make_error(ErrorCode::kFailedPrecondition, "disk {} is refused: {}", disk.get_path(),
-                          disk.get_error().message));
+                          is_refused_device ? disk.get_error().message : kUnknownDiskMessage));
       disk.release_device();
       return;
     }
@@ -655,9 +679,11 @@ void DiskSet::finish_registration(const proto::RegisterServerRequest& request) {
   registration_.clear_recovered_incarnation();
   registration_.set_incarnation(request.incarnation());
   for (const proto::DiskState& state : registration_.disks()) {
-    if (keys_.is_enabled() &&
-        std::ranges::count(request.disks(), state.disk_id(), &proto::DiskState::disk_id) == 0) {
-      registration_.add_retired_disk_ids(state.disk_id());
+    if (std::ranges::count(request.disks(), state.disk_id(), &proto::DiskState::disk_id) == 0) {
+      removed_disk_ids_.insert(state.disk_id());
+      if (keys_.is_enabled()) {
+        registration_.add_retired_disk_ids(state.disk_id());
+      }
     }
   }
   *registration_.mutable_disks() = request.disks();

@@ -73,6 +73,11 @@ class DiskSet {
   /// Returns a failed disk that may have served although the monitors have never registered this
   /// server, or null. Such monitors have lost their state, and cannot say whether it is needed.
   [[nodiscard]] const Disk* find_forgotten_disk() const;
+  /// Whether a failed disk has served, but is neither registered nor known to have been removed.
+  /// It may belong to an earlier founding of the cluster, so it is not formatted.
+  [[nodiscard]] bool has_unknown_disk() const;
+  /// Takes ListDisksReply.removed_disk_ids.
+  void learn_removed_disks(const google::protobuf::RepeatedField<std::uint64_t>& disk_ids);
   /// Starts to use the blank device at `path`.
   void add_disk(const std::string& path, Callback<void> callback);
 
@@ -128,6 +133,7 @@ class DiskSet {
   [[nodiscard]] bool is_configured(const Disk& disk) const;
   [[nodiscard]] bool is_listed(const Disk& disk) const;
   [[nodiscard]] bool is_retired(std::uint64_t disk_id) const;
+  [[nodiscard]] bool is_unknown(const Disk& disk) const;
   /// Whether the disk's contents are no longer needed, and it can be used again.
   [[nodiscard]] bool may_overwrite(const Disk& disk) const;
   /// Starts the one attempt to erase the disk's key slots. Returns whether it is still running.
@@ -150,6 +156,8 @@ class DiskSet {
   /// A registration of this process has taken effect.
   bool is_registered_ = false;
   absl::btree_set<std::uint64_t> released_disk_ids_;
+  /// The disks that are known to have left the registration.
+  absl::btree_set<std::uint64_t> removed_disk_ids_;
   absl::btree_set<std::uint64_t> given_up_disk_ids_;
   absl::btree_set<std::uint64_t> condemned_disk_ids_;
   /// By disk id, whether the attempt to erase its key slots has ended.
