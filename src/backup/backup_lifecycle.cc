@@ -351,6 +351,21 @@ Result<bool> collect_once(const Repository& repository, std::uint64_t family) {
   return result.map([] { return true; });
 }
 
+/// Like has_pins, but first deletes the partial files of killed writers if there is no other pin.
+/// A writer whose partial file is deleted writes it again, and only then checks the template.
+Result<bool> has_complete_pins(const Repository& repository, BackupId id) {
+  constexpr std::size_t kMaxPartialCount = 64;
+  ObjectStore& store = repository.get_store();
+  return store.list_keys(get_pin_prefix(id), kMaxPartialCount)
+      .and_then([&](const std::vector<std::string>& keys) -> Result<bool> {
+        const auto is_partial = [](const std::string& key) { return key.ends_with(".partial"); };
+        if (keys.empty() || !std::ranges::all_of(keys, is_partial)) {
+          return !keys.empty();
+        }
+        return delete_objects(store, keys).and_then([&] { return has_pins(repository, id); });
+      });
+}
+
 }  // namespace
 
 Result<StoredBackup> write_backup(const Repository& repository, std::uint64_t family,
@@ -430,7 +445,9 @@ Result<void> abort_pending_backups(const Repository& repository, const BackupLis
 }
 
 Result<void> release_template(const Repository& repository, BackupId id) {
-  const auto is_unpinned = [&] { return has_pins(repository, id).map(std::logical_not()); };
+  const auto is_unpinned = [&] {
+    return has_complete_pins(repository, id).map(std::logical_not());
+  };
   return is_unpinned().and_then([&](bool is_unused) -> Result<void> {
     if (!is_unused) {
       return {};

@@ -79,7 +79,8 @@ Result<void> check_fence_possible(Leader& leader, const ChangeDraft& draft,
   }
   const Result<proto::VolumeRecord> volume =
       load_volume(draft, request.name(), request.volume_id());
-  if (!volume || volume->is_clean() ||
+  // The attach itself refuses an unverified volume, and names the remedy.
+  if (!volume || volume->is_clean() || (!is_forced && !check_verified(*volume)) ||
       is_repetition(volume->attach_token(), request.request_token())) {
     return {};
   }

@@ -134,6 +134,14 @@ def back_up_clones(target):
     return image, backup_ids, pin_directory.name
 
 
+def test_partial_pin_of_a_killed_worker_keeps_no_template(target):
+    _, backup_ids, template_id = back_up_clones(target)
+    (target.path / "pins" / template_id / f"{backup_ids[0]}.1.partial").touch()
+    for backup_id in backup_ids:
+        target.run_command("delete", backup_id)
+    assert target.list_files() == [target.path / "repository"]
+
+
 @pytest.mark.parametrize("pattern", ["manifest", "begin", "*"])
 def test_collection_keeps_a_pinned_template_that_has_lost_records(target, pattern):
     """DATA-380."""
