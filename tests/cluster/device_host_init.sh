@@ -71,7 +71,8 @@ stop_load() {
 exec 3<>/dev/ttyS1
 stty raw -echo <&3
 echo "status=0" >&3
-while read -r command <&3; do
+# BusyBox's `read` discards a partial line on SIGCHLD, so it runs in a subshell, which has no jobs.
+while command=$(read -r line <&3 && printf %s "$line"); do
   status=0
   eval "$command" >&3 2>&3 || status=$?
   echo "status=$status" >&3
