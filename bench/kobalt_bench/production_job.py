@@ -129,5 +129,7 @@ def list_rows(result: JsonObject) -> dict[str, str]:
             f"  {label}, worst second's p99": f"{before:.1f} ms until the kill, "
             f"{after:.1f} ms from it",
         }
-    p99s = list_p99_milliseconds(loss[COMBINED_GROUP]["all"], seconds)
-    return rows | {"  All, each second's p99, ms": " ".join(f"{p99:.0f}" for p99 in p99s)}
+    for label, period in (("until the kill", range(KILL_SECOND)), ("from the kill", seconds)):
+        p99s = list_p99_milliseconds(loss[COMBINED_GROUP]["all"], period)
+        rows[f"  Each p99 {label}, ms"] = " ".join(f"{p99:.1f}" for p99 in p99s)
+    return rows
