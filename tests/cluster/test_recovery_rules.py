@@ -103,7 +103,7 @@ FIELD_RULES = [
         Rule.RESET,
         "holder standby is_attached is_clean was_clean has_fenced_lease is_handover_requested "
         "access_token exports grants importer import_base is_import_base_pending snapshot_group "
-        "trash_expiry_nanoseconds first_unverified_layer",
+        "trash_expiry_nanoseconds first_unverified_layer is_unchanged_since_acceptance",
     ),
     # They describe a generation that has ended, or are only shown.
     (
