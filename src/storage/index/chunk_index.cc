@@ -8,6 +8,14 @@ namespace {
 
 using Overlay = std::vector<IndexEntry>;
 
+int sum_unresolved_blocks(std::span<const IndexEntry> entries) {
+  int block_count = 0;
+  for (const IndexEntry& entry : entries) {
+    block_count += entry.is_unresolved != 0 ? entry.range.block_count : 0;
+  }
+  return block_count;
+}
+
 /// Grows the vector in small steps, because its unused capacity is part of the index cache.
 void reserve_entries(Overlay& overlay, std::size_t entry_count) {
   if (entry_count > overlay.capacity()) {
@@ -29,7 +37,8 @@ std::ptrdiff_t split_at_block(Overlay& overlay, std::ptrdiff_t index, std::uint3
   return index + 1;
 }
 
-void replace_range(Overlay& overlay, BlockRange range, std::span<const IndexEntry> entries) {
+void replace_range(Layer& layer, BlockRange range, std::span<const IndexEntry> entries) {
+  Overlay& overlay = layer.overlay;
   const std::ptrdiff_t first = split_at_block(
       overlay, std::ssize(overlay) - std::ssize(skip_entries_before(overlay, range.first_block)),
       range.first_block);
@@ -38,6 +47,9 @@ void replace_range(Overlay& overlay, BlockRange range, std::span<const IndexEntr
     ++end;
   }
   end = split_at_block(overlay, end, range.get_end_block());
+  layer.unresolved_block_count +=
+      sum_unresolved_blocks(entries) -
+      sum_unresolved_blocks({overlay.begin() + first, overlay.begin() + end});
   if (end - first == std::ssize(entries)) {
     std::ranges::copy(entries, overlay.begin() + first);
   } else {
@@ -49,13 +61,17 @@ void replace_range(Overlay& overlay, BlockRange range, std::span<const IndexEntr
 
 /// Replaces the overlay's entries that have the ranges of the first `entries`, in one pass, and
 /// returns the remaining ones. That covers a whole resolution.
-std::span<const IndexEntry> replace_equal_ranges(Overlay& overlay,
+std::span<const IndexEntry> replace_equal_ranges(Layer& layer,
                                                  std::span<const IndexEntry> entries) {
-  for (IndexEntry& entry : overlay) {
+  Overlay& overlay = layer.overlay;
+  const std::size_t count = skip_entries_before(overlay, entries.front().range.first_block).size();
+  for (IndexEntry& entry : std::span(overlay).last(count)) {
     if (entries.empty() || entry.range.first_block > entries.front().range.first_block) {
       break;
     }
     if (entry.range == entries.front().range) {
+      layer.unresolved_block_count +=
+          sum_unresolved_blocks(entries.first(1)) - sum_unresolved_blocks({&entry, 1});
       entry = entries.front();
       entries = entries.subspan(1);
     }
@@ -63,9 +79,9 @@ std::span<const IndexEntry> replace_equal_ranges(Overlay& overlay,
   return entries;
 }
 
-void add_to_overlay(Overlay& overlay, std::span<const IndexEntry> entries) {
+void add_to_overlay(Layer& layer, std::span<const IndexEntry> entries) {
   if (entries.size() > 1) {
-    entries = replace_equal_ranges(overlay, entries);
+    entries = replace_equal_ranges(layer, entries);
   }
   for (std::size_t first = 0, end = 0; first < entries.size(); first = end) {
     const std::uint32_t first_block = entries[first].range.first_block;
@@ -73,7 +89,7 @@ void add_to_overlay(Overlay& overlay, std::span<const IndexEntry> entries) {
     for (; end < entries.size() && entries[end].range.first_block == end_block; ++end) {
       end_block = entries[end].range.get_end_block();
     }
-    replace_range(overlay, make_range(first_block, end_block), entries.subspan(first, end - first));
+    replace_range(layer, make_range(first_block, end_block), entries.subspan(first, end - first));
   }
 }
 
@@ -85,14 +101,6 @@ void update_presence(PresenceMask& presence, std::span<const IndexEntry> entries
                        word = entry.kind == EntryKind::kAbsent ? word & ~mask : word | mask;
                      });
   }
-}
-
-std::uint16_t sum_unresolved_blocks(std::span<const IndexEntry> entries) {
-  std::uint16_t block_count = 0;
-  for (const IndexEntry& entry : entries) {
-    block_count += entry.is_unresolved != 0 ? entry.range.block_count : 0;
-  }
-  return block_count;
 }
 
 }  // namespace
@@ -124,15 +132,12 @@ void Layer::apply_update(const LayerUpdate& update) {
   for (std::uint32_t slot = update.replaced_slots.any() ? kSlotCount : 0; slot-- > 0;) {
     if (update.replaced_slots[slot]) {
       pages[slot] = update.pages[slot];
-      replace_range(overlay, get_slot_range(slot), {});
+      replace_range(*this, get_slot_range(slot), {});
     }
   }
-  add_to_overlay(overlay, update.entries);
+  add_to_overlay(*this, update.entries);
   if (2 * overlay.capacity() > 3 * overlay.size()) {
     overlay.shrink_to_fit();
-  }
-  if (unresolved_block_count > 0 || sum_unresolved_blocks(update.entries) > 0) {
-    unresolved_block_count = sum_unresolved_blocks(overlay);
   }
 
   if (update.action == LayerAction::kRestore) {
