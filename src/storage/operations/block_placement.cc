@@ -6,8 +6,6 @@ namespace kobalt::storage {
 namespace {
 
 constexpr std::uint64_t kMinFillingWriteBlocks = 8;
-/// Most searches end within this distance.
-constexpr std::uint64_t kNearBlocks = 24;
 constexpr std::uint64_t kMaxBurstWriteBlocks = 16;
 constexpr std::uint64_t kMinBurstCommitBytes = 3 * kBlockBytes;
 
@@ -19,26 +17,6 @@ bool is_part_of_burst(const StoreContext& context, BlockRange write_range,
                   context.pipeline.get_open_data_bytes()) >=
              kMinBurstCommitBytes * write_range.block_count &&
          !context.policy.is_free_space_fragmented();
-}
-
-std::optional<BlockRun> find_nearest_run(const SpaceAllocator& allocator, BlockRun window,
-                                         BlockRun target) {
-  std::optional<BlockRun> nearest;
-  std::uint64_t min_distance = kExtentBlocks;
-  allocator.visit_free_runs(window, [&](BlockRun run) {
-    if (run.block_count >= target.block_count) {
-      const BlockAddress address =
-          std::clamp(target.address, run.address, run.get_end_address() - target.block_count);
-      const std::uint64_t distance =
-          std::max(address, target.address) - std::min(address, target.address);
-      if (distance < min_distance) {
-        min_distance = distance;
-        nearest = {address, target.block_count};
-      }
-    }
-    return run.address < target.address + min_distance;
-  });
-  return nearest;
 }
 
 bool is_likely_to_fill(const Chunk* chunk, std::uint32_t first_block, BlockRange write_range) {
@@ -72,12 +50,7 @@ std::optional<BlockRun> find_run_at_home(StoreContext& context, ChunkAttributes&
     return BlockRun{rest.address, blocks.block_count};
   }
   const std::uint64_t position = offset * kExtentBlocks / kBlocksPerStripe;
-  const std::uint64_t first = position - std::min(position, kNearBlocks);
-  const std::uint64_t end = std::min(position + blocks.block_count + kNearBlocks, kExtentBlocks);
-  const BlockRun target{home.address + position, blocks.block_count};
-  const std::optional<BlockRun> run =
-      find_nearest_run(allocator, {home.address + first, end - first}, target);
-  return run ? run : find_nearest_run(allocator, home, target);
+  return allocator.find_nearest_run(home.address, {home.address + position, blocks.block_count});
 }
 
 /// Returns the first entries that are consecutive in one stripe and in the data. They are kData.

@@ -22,6 +22,43 @@ constexpr std::uint64_t kCandidateWords = 8;
 
 std::uint64_t count_set_bits(std::uint64_t word) { return std::popcount(word); }
 
+/// The bitmap words that an extent can touch.
+using ExtentMask = std::array<std::uint64_t, kExtentBlocks / kWordBits + 2>;
+constexpr std::uint64_t kExtentMaskBits = std::tuple_size_v<ExtentMask> * kWordBits;
+
+/// Clears each bit at which fewer than `run_length` set bits start.
+void keep_run_starts(ExtentMask& mask, std::uint64_t run_length) {
+  for (std::uint64_t length = 1, shift = 0; length < run_length; length += shift) {
+    shift = std::min({length, run_length - length, kWordBits - 1});
+    for (std::size_t index = 0; index < mask.size(); ++index) {
+      const std::uint64_t next_word = index + 1 < mask.size() ? mask[index + 1] : 0;
+      mask[index] &= (mask[index] >> shift) | (next_word << (kWordBits - shift));
+    }
+  }
+}
+
+/// Returns the set bit that is nearest to `bit`, and the lower of two equally near ones.
+std::optional<std::uint64_t> find_nearest_bit(const ExtentMask& mask, std::uint64_t bit) {
+  const std::uint64_t upper_bits = ~std::uint64_t{0} << (bit % kWordBits);
+  std::size_t lower_index = bit / kWordBits;
+  std::size_t upper_index = lower_index;
+  std::uint64_t lower_word = mask[lower_index] & ~upper_bits;
+  std::uint64_t upper_word = mask[upper_index] & upper_bits;
+  while (lower_word == 0 && lower_index > 0) {
+    lower_word = mask[--lower_index];
+  }
+  while (upper_word == 0 && upper_index + 1 < mask.size()) {
+    upper_word = mask[++upper_index];
+  }
+  if (lower_word == 0 && upper_word == 0) {
+    return std::nullopt;
+  }
+  const std::uint64_t lower_bit = lower_index * kWordBits + std::bit_width(lower_word) - 1;
+  const std::uint64_t upper_bit = upper_index * kWordBits + std::countr_zero(upper_word);
+  return upper_word == 0 || (lower_word != 0 && bit - lower_bit <= upper_bit - bit) ? lower_bit
+                                                                                    : upper_bit;
+}
+
 }  // namespace
 
 SpaceAllocator::SpaceAllocator(const Geometry& geometry)
@@ -98,6 +135,23 @@ std::uint64_t SpaceAllocator::count_free_blocks(BlockRun window) const {
                      block_count += count_set_bits(~get_word(index) & mask);
                    });
   return block_count;
+}
+
+std::optional<BlockRun> SpaceAllocator::find_nearest_run(BlockAddress extent_address,
+                                                         BlockRun target) const {
+  const std::uint64_t first_bit = get_bit(extent_address);
+  const std::uint64_t first_word = first_bit / kWordBits;
+  ExtentMask starts{};
+  visit_word_masks(first_bit, get_bit(extent_address + kExtentBlocks),
+                   [&](std::uint64_t index, std::uint64_t mask) {
+                     starts[index - first_word] = ~get_word(index) & mask;
+                   });
+  keep_run_starts(starts, target.block_count);
+  const BlockAddress first_word_address = first_address_ + first_word * kWordBits;
+  const std::optional<std::uint64_t> bit = find_nearest_bit(
+      starts, std::min(get_bit(target.address) - first_word * kWordBits, kExtentMaskBits - 1));
+  return bit ? std::optional(BlockRun{first_word_address + *bit, target.block_count})
+             : std::nullopt;
 }
 
 std::optional<BlockRun> SpaceAllocator::find_free_extent(std::uint64_t block_count) {

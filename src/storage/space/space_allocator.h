@@ -54,6 +54,10 @@ class SpaceAllocator {
              {run.get_end_address(), window.get_end_address() - run.get_end_address()})) {
     }
   }
+  /// Returns the free run of `target.block_count` blocks that is nearest to `target`, and the lower
+  /// of two equally near ones. Both runs lie in the extent at `extent_address`.
+  [[nodiscard]] std::optional<BlockRun> find_nearest_run(BlockAddress extent_address,
+                                                         BlockRun target) const;
   /// Returns a free extent that follows the one returned before, if a search finds one. Its length
   /// is proportional to `block_count`, the size of the write that waits for it.
   std::optional<BlockRun> find_free_extent(std::uint64_t block_count = kExtentBlocks);

@@ -72,6 +72,36 @@ TEST(SpaceAllocatorTest, AllocationsStayContiguousAfterRandomOverwritesOfHalfFul
   EXPECT_LT(run_count, addresses.size() / 6);
 }
 
+TEST(SpaceAllocatorTest, NearestRunEqualsResultOfExhaustiveSearch) {
+  constexpr Geometry kGeometry{.log_block_count = 256, .data_block_count = 64 * 8};
+  Random random(1);
+  for (int round = 0; round < 3000; ++round) {
+    SpaceAllocator allocator(kGeometry);
+    for (std::uint64_t count = random.generate_below(2U << (round % 10)); count > 0; --count) {
+      allocator.mark_allocated({kGeometry.get_data_address() + random.generate_below(510), 3});
+    }
+    // Some extents begin before the data area, and some end after it.
+    const BlockAddress extent_address =
+        kGeometry.get_data_address() + random.generate_below(24) * kExtentAlignmentBlocks - 32;
+    const std::uint64_t block_count = random.generate_between(1, 1U << random.generate_below(9));
+    const BlockAddress end_address = extent_address + kExtentBlocks - block_count + 1;
+    const BlockAddress target = random.generate_between(extent_address, end_address - 1);
+
+    const auto get_distance = [&](BlockAddress address) {
+      return std::max(address, target) - std::min(address, target);
+    };
+    BlockAddress expected_address = 0;
+    for (BlockAddress address = extent_address; address < end_address; ++address) {
+      if (allocator.count_free_blocks({address, block_count}) == block_count &&
+          (expected_address == 0 || get_distance(address) < get_distance(expected_address))) {
+        expected_address = address;
+      }
+    }
+    const auto run = allocator.find_nearest_run(extent_address, {target, block_count});
+    ASSERT_EQ(run.value_or(BlockRun{}).address, expected_address) << "round=" << round;
+  }
+}
+
 TEST(SpaceAllocatorTest, AddressesBeyond32BitsSurviveLogRecord) {
   const Geometry geometry = Geometry::compute_for_disk(std::uint64_t{40} << 40, 1 << 30);
   const BlockAddress address = geometry.get_end_address() - 1;
