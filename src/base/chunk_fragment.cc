@@ -15,7 +15,7 @@ std::uint32_t compute_block_checksum(const Buffer& data, std::size_t block_index
 }
 
 /// Digests are stored and exchanged, so this function is part of the disk and wire formats.
-Digest hash_words(const std::array<std::uint64_t, 3>& words) {
+[[gnu::flatten]] Digest hash_words(const std::array<std::uint64_t, 3>& words) {
   return XXH64(words.data(), sizeof(words), 0);
 }
 
