@@ -128,7 +128,8 @@ class DirectBlockDevice final : public FileBlockDevice {
 };
 
 /// A file on tmpfs. Its operations only copy memory, but io_uring would pass each one to a kernel
-/// thread, which costs far more than the copy (journal/event-loop.md).
+/// thread, which costs far more than the copy (journal/event-loop.md). They run in batches,
+/// because each system call displaces the caller's code from the processor's caches.
 class MemoryBlockDevice final : public FileBlockDevice {
  public:
   MemoryBlockDevice(LinuxEventLoop& loop, DiskFile file, std::uint64_t size_bytes)
@@ -139,9 +140,12 @@ class MemoryBlockDevice final : public FileBlockDevice {
 
  private:
   struct Completion {
-    Callback<void> callback;
-    Result<void> result;
+    DiskOperation operation;
+    std::optional<Result<void>> result;
   };
+
+  /// The data of a batch stays in the processor's cache until it is copied.
+  static constexpr std::size_t kMaxBatchBytes = 128 << 10;
 
   static std::int64_t run_attempt(const DiskOperation& operation) {
     const int descriptor = operation.file->descriptor.get_number();
@@ -163,21 +167,35 @@ class MemoryBlockDevice final : public FileBlockDevice {
   }
 
   void start_operation(DiskOperation operation) override {
-    std::optional<Result<void>> result;
-    while (!result) {
-      result = operation.record_attempt(run_attempt(operation));
-    }
     if (completions_.empty()) {
       loop_.queue_completion(lifetime_.guard([this] { run_completions(); }));
     }
-    completions_.push_back({std::move(operation.callback), std::move(*result)});
+    pending_bytes_ += operation.buffer.size();
+    completions_.emplace_back().operation = std::move(operation);
+    if (pending_bytes_ >= kMaxBatchBytes) {
+      execute_operations();
+    }
+  }
+
+  void execute_operations() {
+    for (auto& [operation, result] : std::span(completions_).subspan(executed_count_)) {
+      while (!result) {
+        result = operation.record_attempt(run_attempt(operation));
+      }
+      operation.file.reset();
+      operation.buffer = {};
+    }
+    executed_count_ = completions_.size();
+    pending_bytes_ = 0;
   }
 
   void run_completions() {
+    execute_operations();
+    executed_count_ = 0;
     const auto token = lifetime_.get_token();
     std::vector<Completion> batch = std::exchange(completions_, std::move(spare_completions_));
-    for (Completion& completion : batch) {
-      std::exchange(completion.callback, nullptr)(std::move(completion.result));
+    for (auto& [operation, result] : batch) {
+      std::exchange(operation.callback, nullptr)(std::move(*result));
       if (token.expired()) {
         return;
       }
@@ -188,6 +206,9 @@ class MemoryBlockDevice final : public FileBlockDevice {
 
   LinuxEventLoop& loop_;
   std::vector<Completion> completions_;
+  /// The first of `completions_` have a result, and the others transfer `pending_bytes_`.
+  std::size_t executed_count_ = 0;
+  std::size_t pending_bytes_ = 0;
   /// Empty. Keeps the capacity of the previous batch.
   std::vector<Completion> spare_completions_;
   Lifetime lifetime_;

@@ -41,6 +41,28 @@ TEST_P(FileBlockDeviceTest, FailsReadOfTruncatedFile) {
   EXPECT_THAT(result->error().message, testing::HasSubstr("unexpected end of file"));
 }
 
+TEST_P(FileBlockDeviceTest, CompletesEachOfManyConcurrentOperationsOnce) {
+  constexpr int kBlockCount = 100;
+  device =
+      open_block_device(*loop, directory.create_file("large", kBlockCount * kBlockBytes)).value();
+  const Buffer source = Buffer::allocate(kBlockCount * kBlockBytes);
+  const Buffer destination = Buffer::allocate_zeroed(source.size());
+  int read_count = 0;
+  for (int index = 0; index < kBlockCount; ++index) {
+    const std::size_t offset_bytes = index * kBlockBytes;
+    const Buffer block = source.slice(offset_bytes, kBlockBytes);
+    std::ranges::fill(block.get_span(), static_cast<std::byte>(index + 1));
+    device->write_blocks(offset_bytes, block, [&, offset_bytes](const Result<void>& result) {
+      EXPECT_TRUE(result);
+      device->read_blocks(offset_bytes, destination.slice(offset_bytes, kBlockBytes),
+                          [&](const Result<void>& read) { read_count += read ? 1 : 0; });
+    });
+  }
+  ASSERT_TRUE(run_loop_until(*loop, [&] { return read_count >= kBlockCount; }));
+  EXPECT_EQ(read_count, kBlockCount);
+  EXPECT_TRUE(std::ranges::equal(source.get_span(), destination.get_span()));
+}
+
 TEST_P(FileBlockDeviceTest, DiscardsOnlyInSparseFile) {
   const Buffer data = Buffer::allocate(4 * kBlockBytes);
   const auto write_and_discard = [&] {
