@@ -53,22 +53,22 @@ void ClusterView::activate_epoch(Epoch epoch) {
   }
 }
 
-proto::ServerUpdate ClusterView::build_update(Epoch known_epoch,
-                                              std::uint64_t generation_revision) const {
+proto::ServerUpdate ClusterView::build_update(Epoch known_epoch, std::uint64_t generation_revision,
+                                              int page_size) const {
   proto::ServerUpdate update;
   update.set_cluster_version(encode_version(version_));
   update.set_founding_id(founding_id_.value_or(0));
-  *update.mutable_generations() =
-      generations_.build_update(generation_revision, GenerationTable::kDefaultPageSize);
+  *update.mutable_generations() = generations_.build_update(generation_revision, page_size);
   if (!update.generations().is_partial()) {
     update.set_map_update(history_.encode_update(known_epoch));
   }
   return update;
 }
 
-proto::ViewRecord ClusterView::build_record(std::uint64_t generation_revision) const {
+proto::ViewRecord ClusterView::build_record(std::uint64_t generation_revision,
+                                            int page_size) const {
   proto::ViewRecord record;
-  *record.mutable_update() = build_update(0, generation_revision);
+  *record.mutable_update() = build_update(0, generation_revision, page_size);
   if (record.update().generations().is_partial()) {
     return record;
   }
@@ -163,6 +163,7 @@ Result<void> ClusterView::apply_generations(const proto::ServerUpdate& update) {
                       update.founding_id(), *founding_id_);
   }
   learn_version(update.cluster_version());
+  generations_.prefetch_entries(update.generations());
   std::vector<VolumeId> volume_ids;
   bool is_list_complete = true;
   for (const proto::GenerationEntry& entry : update.generations().entries()) {
@@ -177,9 +178,12 @@ Result<void> ClusterView::apply_generations(const proto::ServerUpdate& update) {
   return generations_.apply_update(update.generations()).map([&] {
     if (recorder_ && generations_.get_revision() != previous_revision) {
       proto::ViewRecord record;
-      *record.mutable_update()->mutable_generations() = update.generations();
+      // The record borrows the entries, since a copy costs as much as applying them.
+      record.mutable_update()->unsafe_arena_set_allocated_generations(
+          const_cast<proto::GenerationUpdate*>(&update.generations()));
       record.mutable_update()->set_founding_id(*founding_id_);
       recorder_(record);
+      record.mutable_update()->unsafe_arena_release_generations();
     }
     for (const proto::GenerationEntry& entry : update.generations().entries()) {
       deletion_revision_ = std::max(

@@ -37,7 +37,8 @@ class ClusterView {
     recorder_ = std::move(recorder);
   }
   /// Like build_update for a receiver without a map. The last page includes the seen generations.
-  [[nodiscard]] proto::ViewRecord build_record(std::uint64_t generation_revision) const;
+  [[nodiscard]] proto::ViewRecord build_record(std::uint64_t generation_revision,
+                                               int page_size) const;
   Result<void> apply_record(const proto::ViewRecord& record);
 
   /// The server stores nothing that a program of this version would misread.
@@ -79,6 +80,9 @@ class ClusterView {
     return generations_.get_layer_map(volume_id);
   }
 
+  [[nodiscard]] LayerId get_first_mutable_layer(VolumeId volume_id) const {
+    return generations_.get_first_mutable_layer(volume_id);
+  }
   [[nodiscard]] const GrantTable& get_grants() const { return generations_.get_grants(); }
   /// Returns the highest generation that the monitors have reported to this server.
   [[nodiscard]] Generation get_issued_generation(VolumeId volume_id) const {
@@ -92,6 +96,10 @@ class ClusterView {
       std::size_t max_bytes = std::numeric_limits<std::size_t>::max()) const {
     return generations_.list_recent_deletions(max_bytes);
   }
+  [[nodiscard]] proto::GenerationUpdate build_deletion_update(std::uint64_t known_revision,
+                                                              int page_size) const {
+    return generations_.build_deletion_update(known_revision, page_size);
+  }
 
   Result<void> apply_update(const proto::ServerUpdate& update);
 
@@ -102,8 +110,9 @@ class ClusterView {
   /// Installs the staged map, if its epoch is at most `epoch`.
   void activate_epoch(Epoch epoch);
 
-  [[nodiscard]] proto::ServerUpdate build_update(Epoch known_epoch,
-                                                 std::uint64_t generation_revision) const;
+  [[nodiscard]] proto::ServerUpdate build_update(
+      Epoch known_epoch, std::uint64_t generation_revision,
+      int page_size = GenerationTable::kDefaultPageSize) const;
 
   /// Rule R3: fails with kFenced if a later generation is known, and otherwise remembers this one.
   Result<void> admit_generation(VolumeId volume_id, Generation generation);

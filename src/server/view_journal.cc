@@ -14,6 +14,9 @@ namespace {
 
 /// A compaction starts when the file has grown by this much, and by half.
 constexpr std::size_t kMinGrowthBytes = 256 * kKiB;
+/// Guests wait while a page is encoded, and a series of snapshots makes a compaction due on all
+/// servers at once. So it takes about 1% of the time, unless the changes arrive faster.
+constexpr std::size_t kMinPageSize = 256;
 constexpr Duration kPageInterval = std::chrono::milliseconds(20);
 /// A compaction encodes the whole map, and a series of epochs makes it due on all servers at once.
 constexpr std::chrono::milliseconds kMinMapCompactionDelay = std::chrono::seconds(5);
@@ -121,6 +124,9 @@ void ViewJournal::append_record(const proto::ViewRecord& record) {
     return;
   }
   size_bytes_ += bytes.size();
+  if (replacement_revision_ != 0) {
+    appended_entry_count_ += record.update().generations().entries_size();
+  }
   if (size_bytes_ - compacted_size_bytes_ > std::max(kMinGrowthBytes, compacted_size_bytes_ / 2) &&
       !compaction_timer_.is_pending()) {
     continue_compaction(record.update().map_update().empty()
@@ -130,9 +136,18 @@ void ViewJournal::append_record(const proto::ViewRecord& record) {
   check_invariants();
 }
 
+int ViewJournal::compute_page_size() const {
+  constexpr std::size_t kMaxPageSize = GenerationTable::kDefaultPageSize;
+  // Without content, a restart needs the monitors until the last page is written.
+  return static_cast<int>(has_content_
+                              ? std::min(kMinPageSize + 2 * appended_entry_count_, kMaxPageSize)
+                              : kMaxPageSize);
+}
+
 // An entry that changes between two pages has a later revision, and so is in a later page.
 bool ViewJournal::write_page() {
-  proto::ViewRecord record = view_.build_record(replacement_revision_);
+  proto::ViewRecord record = view_.build_record(replacement_revision_, compute_page_size());
+  appended_entry_count_ = 0;
   const bool is_last = !record.update().generations().is_partial();
   if (is_last) {
     *record.mutable_registration() = *registration_;

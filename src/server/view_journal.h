@@ -44,6 +44,7 @@ class ViewJournal {
   void append_record(const proto::ViewRecord& record);
   /// Returns whether another page must follow.
   bool write_page();
+  [[nodiscard]] int compute_page_size() const;
   void continue_compaction(Duration delay);
   void handle_error(const Error& error);
   void check_invariants() const;
@@ -60,6 +61,8 @@ class ViewJournal {
   /// How far the replacement has been written.
   std::uint64_t replacement_revision_ = 0;
   std::size_t replacement_size_bytes_ = 0;
+  /// How many entries of the generation table were appended since the last page.
+  std::size_t appended_entry_count_ = 0;
   Timer compaction_timer_;
   Lifetime lifetime_;
 };

@@ -76,6 +76,20 @@ TEST_F(ViewJournalTest, IsCompleteAndBoundedDuringCompactions) {
   EXPECT_LT(std::filesystem::file_size(path_), 6 * initial_size_bytes);
 }
 
+TEST_F(ViewJournalTest, CompactsALargeTableInSmallSteps) {
+  constexpr VolumeId kVolumeCount = 50'000;
+  advance_generations(kVolumeCount);
+  journal_.record_registration(registration_);
+  const std::uintmax_t initial_size_bytes = std::filesystem::file_size(path_);
+  advance_generations(kVolumeCount);
+  scheduler_.run_for(1s);
+  EXPECT_LT(std::filesystem::file_size(path_.string() + ".tmp"), initial_size_bytes / 2);
+  expect_saved_generations(kVolumeCount);
+  scheduler_.run_for(10s);
+  EXPECT_LT(std::filesystem::file_size(path_), initial_size_bytes * 3 / 2);
+  expect_saved_generations(kVolumeCount);
+}
+
 TEST_F(ViewJournalTest, CompactionFollowsASeriesOfEpochs) {
   MapHistory history;
   history.install_map({.epoch = 1, .rows = {PartitionRow()}});

@@ -295,7 +295,7 @@ void ClusterState::apply_volume(proto::VolumeRecord volume) {
         volume.generation() > std::max(generations_.get_generation(volume.volume_id()), 1U)) {
       grant_revision_ = std::max(grant_revision_, volume.revision());
     }
-    if (layer_id > grants.get_first_mutable_layer(volume.volume_id())) {
+    if (layer_id > generations_.get_first_mutable_layer(volume.volume_id())) {
       snapshot_revision_ = std::max(snapshot_revision_, volume.revision());
     }
     generations_.set_entry(entry);

@@ -5,6 +5,7 @@
 #include <queue>
 #include <ranges>
 
+#include "base/map_lookup.h"
 #include "protocol/messages/layer_codec.h"
 
 namespace kobalt {
@@ -18,28 +19,36 @@ VolumeId get_first_id(const proto::GenerationEntry& entry) {
 }  // namespace
 
 Generation GenerationTable::get_generation(VolumeId volume_id) const {
-  const auto iterator = generations_.find(volume_id);
-  return iterator == generations_.end() ? 0 : iterator->second.latest;
+  const Volume* volume = find_value(volumes_, volume_id);
+  return volume == nullptr ? 0 : volume->generation;
 }
 
 Generation GenerationTable::get_exclusive_generation(VolumeId volume_id) const {
-  const auto iterator = generations_.find(volume_id);
-  return iterator == generations_.end() ? 0 : iterator->second.exclusive;
+  const Volume* volume = find_value(volumes_, volume_id);
+  return volume == nullptr ? 0 : volume->exclusive_generation;
 }
 
 std::uint64_t GenerationTable::get_volume_revision(VolumeId volume_id) const {
-  const auto* entry = find_entry(volume_id);
-  return entry == nullptr ? 0 : entry->second.revision;
+  if (const Volume* volume = find_value(volumes_, volume_id)) {
+    return volume->revision;
+  }
+  const auto* tombstone = find_tombstone(volume_id);
+  return tombstone == nullptr ? 0 : tombstone->second.revision;
 }
 
 bool GenerationTable::is_deleted(VolumeId volume_id) const {
-  return !generations_.contains(volume_id) && find_entry(volume_id) != nullptr;
+  return !volumes_.contains(volume_id) && find_tombstone(volume_id) != nullptr;
 }
 
 const LayerMap& GenerationTable::get_layer_map(VolumeId volume_id) const {
   static const LayerMap kEmptyMap;
-  const auto iterator = layer_maps_.find(volume_id);
-  return iterator == layer_maps_.end() ? kEmptyMap : iterator->second;
+  const Volume* volume = find_value(volumes_, volume_id);
+  return volume == nullptr ? kEmptyMap : volume->layer_map;
+}
+
+LayerId GenerationTable::get_first_mutable_layer(VolumeId volume_id) const {
+  const Volume* volume = find_value(volumes_, volume_id);
+  return volume == nullptr ? 0 : volume->first_mutable_layer;
 }
 
 bool GenerationTable::list_new_deletions(const proto::GenerationEntry& tombstone,
@@ -47,7 +56,7 @@ bool GenerationTable::list_new_deletions(const proto::GenerationEntry& tombstone
                                          std::vector<VolumeId>& volume_ids) const {
   for (VolumeId volume_id = get_first_id(tombstone);; ++volume_id) {
     if (is_deleted(volume_id)) {
-      volume_id = find_entry(volume_id)->first;
+      volume_id = find_tombstone(volume_id)->first;
     } else if (volume_ids.size() < max_count) {
       volume_ids.push_back(volume_id);
     } else {
@@ -66,54 +75,77 @@ void GenerationTable::set_entry(const proto::GenerationEntry& entry) {
     return;
   }
   revision_ = std::max(revision_, entry.revision());
-  const Entry replacement{get_first_id(entry), entry.revision()};
   if (entry.is_deleted()) {
-    erase_ids(replacement.first_id, volume_id);
-    insert_tombstone(volume_id, replacement);
+    erase_ids(get_first_id(entry), volume_id);
+    merge_tombstone(volume_id, {get_first_id(entry), entry.revision()});
     return;
   }
-  // Every server applies every snapshot of every volume, so that case changes the entry in place.
-  if (generations_.contains(volume_id)) {
+  if (volumes_.contains(volume_id)) {
     revision_index_.erase({stored_revision, volume_id});
   } else {
     // This splits a tombstone if a recovery of the monitors has lost the deletion of a volume.
     erase_ids(volume_id, volume_id);
+    volume_ids_.insert(volume_id);
   }
-  insert_entry(volume_id, replacement);
-  generations_[volume_id] = {entry.generation(), entry.exclusive_generation()};
+  const proto::LayerMap& layer_map = entry.layer_map();
+  revision_index_.emplace_hint(revision_index_.end(), std::pair(entry.revision(), volume_id),
+                               layer_map.rules().empty() ? 0 : layer_map.revision());
+  const auto common_grant =
+      std::ranges::find(entry.grants(), kAllCallersId, &proto::AccessGrant::gateway_id);
+  volumes_[volume_id] = {
+      entry.revision(), entry.generation(), entry.exclusive_generation(),
+      common_grant == entry.grants().end() ? 0 : common_grant->first_writable_layer(),
+      decode_layer_map(layer_map)};
   grants_.set_grants(volume_id, entry.grants());
-  if (entry.has_layer_map()) {
-    layer_maps_[volume_id] = decode_layer_map(entry.layer_map());
-  } else {
-    layer_maps_.erase(volume_id);
-  }
 }
 
 proto::GenerationUpdate GenerationTable::build_update(std::uint64_t known_revision,
                                                       int page_size) const {
+  return build_page(known_revision, page_size, /*has_only_deletions=*/false);
+}
+
+proto::GenerationUpdate GenerationTable::build_deletion_update(std::uint64_t known_revision,
+                                                               int page_size) const {
+  return build_page(known_revision, page_size, /*has_only_deletions=*/true);
+}
+
+proto::GenerationUpdate GenerationTable::build_page(std::uint64_t known_revision, int page_size,
+                                                    bool has_only_deletions) const {
   proto::GenerationUpdate update;
   update.set_base_revision(std::min(known_revision, revision_));
   update.set_revision(revision_);
-  auto iterator =
-      revision_index_.upper_bound({known_revision, std::numeric_limits<VolumeId>::max()});
-  for (; iterator != revision_index_.end(); ++iterator) {
-    const auto [revision, volume_id] = *iterator;
-    if (update.entries_size() >= page_size && revision != update.entries().rbegin()->revision()) {
-      update.set_revision(update.entries().rbegin()->revision());
+  // The revision that each entry of the page gets, and its key.
+  std::vector<std::pair<std::uint64_t, VolumeId>> keys;
+  std::uint64_t last_revision = 0;
+  for (auto entry =
+           revision_index_.upper_bound({known_revision, std::numeric_limits<VolumeId>::max()});
+       entry != revision_index_.end(); ++entry) {
+    const auto& [key, deletion_revision] = *entry;
+    if (std::ssize(keys) >= page_size && key.first != last_revision) {
+      update.set_revision(last_revision);
       update.set_is_partial(true);
       break;
     }
-    *update.add_entries() = encode_entry(volume_id, revision);
+    last_revision = key.first;
+    if (const std::uint64_t revision = has_only_deletions ? deletion_revision : key.first) {
+      keys.emplace_back(revision, key.second);
+    }
+  }
+  for (const auto& [revision, volume_id] : keys) {
+    prefetch_volume(volume_id);
+  }
+  for (const auto& [revision, volume_id] : keys) {
+    *update.add_entries() = has_only_deletions ? encode_deletion(volume_id, revision)
+                                               : encode_entry(volume_id, revision);
   }
   return update;
 }
 
 std::vector<proto::GenerationEntry> GenerationTable::list_tombstones() const {
   std::vector<proto::GenerationEntry> tombstones;
-  for (const auto& [volume_id, entry] : entries_) {
-    if (!generations_.contains(volume_id)) {
-      tombstones.push_back(encode_entry(volume_id, entry.revision));
-    }
+  tombstones.reserve(tombstones_.size());
+  for (const auto& [last_id, tombstone] : tombstones_) {
+    tombstones.push_back(encode_entry(last_id, tombstone.revision));
   }
   return tombstones;
 }
@@ -128,26 +160,17 @@ std::vector<proto::GenerationEntry> GenerationTable::list_recent_deletions(
     for (; !pending.empty() && pending.top().first > min_revision && size_bytes < max_bytes;
          pending.pop()) {
       const auto [revision, volume_id] = pending.top();
-      proto::GenerationEntry& deletion = deletions.emplace_back();
-      if (generations_.contains(volume_id)) {
-        deletion.set_volume_id(volume_id);
-        deletion.set_revision(revision);
-        *deletion.mutable_layer_map() = encode_layer_map(get_layer_map(volume_id));
-      } else {
-        deletion = encode_entry(volume_id, revision);
-      }
-      size_bytes += deletion.ByteSizeLong();
+      size_bytes += deletions.emplace_back(encode_deletion(volume_id, revision)).ByteSizeLong();
     }
   };
-  for (const auto& [revision, volume_id] : std::views::reverse(revision_index_)) {
+  for (const auto& [key, deletion_revision] : std::views::reverse(revision_index_)) {
+    const auto [revision, volume_id] = key;
     add_deletions_after(revision);
     if (revision + kRecentRevisionCount <= revision_ || size_bytes >= max_bytes) {
       break;
     }
-    if (const LayerMap& layer_map = get_layer_map(volume_id); !layer_map.rules.empty()) {
-      pending.emplace(layer_map.revision, volume_id);
-    } else if (!generations_.contains(volume_id)) {
-      pending.emplace(revision, volume_id);
+    if (deletion_revision != 0) {
+      pending.emplace(deletion_revision, volume_id);
     }
   }
   add_deletions_after(0);
@@ -159,18 +182,52 @@ proto::GenerationEntry GenerationTable::encode_entry(VolumeId volume_id,
   proto::GenerationEntry entry;
   entry.set_volume_id(volume_id);
   entry.set_revision(revision);
-  if (const auto generation = generations_.find(volume_id); generation != generations_.end()) {
-    entry.set_generation(generation->second.latest);
-    entry.set_exclusive_generation(generation->second.exclusive);
-  } else {
+  const Volume* volume = find_value(volumes_, volume_id);
+  if (volume == nullptr) {
     entry.set_is_deleted(true);
-    entry.set_preceding_count(volume_id - entries_.at(volume_id).first_id);
+    entry.set_preceding_count(volume_id - tombstones_.at(volume_id).first_id);
+    return entry;
   }
-  if (const LayerMap& layer_map = get_layer_map(volume_id); layer_map.revision != 0) {
-    *entry.mutable_layer_map() = encode_layer_map(layer_map);
+  entry.set_generation(volume->generation);
+  entry.set_exclusive_generation(volume->exclusive_generation);
+  if (volume->layer_map.revision != 0) {
+    *entry.mutable_layer_map() = encode_layer_map(volume->layer_map);
   }
-  *entry.mutable_grants() = grants_.encode_grants(volume_id);
+  if (const GrantList* gateway_grants = grants_.find_grants(volume_id)) {
+    *entry.mutable_grants() = *gateway_grants;
+  }
+  if (volume->first_mutable_layer != 0) {
+    proto::AccessGrant& grant = *entry.add_grants();
+    grant.set_gateway_id(kAllCallersId);
+    grant.set_first_writable_layer(volume->first_mutable_layer);
+  }
   return entry;
+}
+
+proto::GenerationEntry GenerationTable::encode_deletion(VolumeId volume_id,
+                                                        std::uint64_t deletion_revision) const {
+  const Volume* volume = find_value(volumes_, volume_id);
+  if (volume == nullptr) {
+    return encode_entry(volume_id, deletion_revision);
+  }
+  proto::GenerationEntry deletion;
+  deletion.set_volume_id(volume_id);
+  deletion.set_revision(deletion_revision);
+  *deletion.mutable_layer_map() = encode_layer_map(volume->layer_map);
+  return deletion;
+}
+
+void GenerationTable::prefetch_volume(VolumeId volume_id) const {
+  // The prefetch() of Debian's Abseil loads neither the control bytes nor the slot.
+  if (const Volume* volume = find_value(volumes_, volume_id)) {
+    __builtin_prefetch(volume->layer_map.rules.data());
+  }
+}
+
+void GenerationTable::prefetch_entries(const proto::GenerationUpdate& update) const {
+  for (const proto::GenerationEntry& entry : update.entries()) {
+    prefetch_volume(entry.volume_id());
+  }
 }
 
 Result<void> GenerationTable::apply_update(const proto::GenerationUpdate& update) {
@@ -186,41 +243,44 @@ Result<void> GenerationTable::apply_update(const proto::GenerationUpdate& update
   return {};
 }
 
-const std::pair<const VolumeId, GenerationTable::Entry>* GenerationTable::find_entry(
+const std::pair<const VolumeId, GenerationTable::Tombstone>* GenerationTable::find_tombstone(
     VolumeId volume_id) const {
-  const auto iterator = entries_.lower_bound(volume_id);
-  return iterator == entries_.end() || iterator->second.first_id > volume_id ? nullptr : &*iterator;
-}
-
-void GenerationTable::insert_entry(VolumeId last_id, Entry entry) {
-  entries_.insert_or_assign(last_id, entry);
-  revision_index_.emplace_hint(revision_index_.end(), entry.revision, last_id);
+  const auto found = tombstones_.lower_bound(volume_id);
+  return found == tombstones_.end() || found->second.first_id > volume_id ? nullptr : &*found;
 }
 
 void GenerationTable::erase_ids(VolumeId first_id, VolumeId last_id) {
-  for (auto iterator = entries_.lower_bound(first_id);
-       iterator != entries_.end() && iterator->second.first_id <= last_id;
-       iterator = entries_.lower_bound(first_id)) {
-    const auto [key, entry] = *iterator;
-    entries_.erase(iterator);
-    revision_index_.erase({entry.revision, key});
-    generations_.erase(key);
-    layer_maps_.erase(key);
-    grants_.set_grants(key, {});
-    if (entry.first_id < first_id) {
-      insert_entry(first_id - 1, entry);
+  for (auto id = volume_ids_.lower_bound(first_id); id != volume_ids_.end() && *id <= last_id;
+       id = volume_ids_.erase(id)) {
+    revision_index_.erase({volumes_.extract(*id).mapped().revision, *id});
+    grants_.set_grants(*id, {});
+  }
+  for (auto iterator = tombstones_.lower_bound(first_id);
+       iterator != tombstones_.end() && iterator->second.first_id <= last_id;
+       iterator = tombstones_.lower_bound(first_id)) {
+    const auto [key, tombstone] = *iterator;
+    tombstones_.erase(iterator);
+    revision_index_.erase({tombstone.revision, key});
+    if (tombstone.first_id < first_id) {
+      insert_tombstone(first_id - 1, tombstone);
     }
     if (key > last_id) {
-      insert_entry(key, {last_id + 1, entry.revision});
+      insert_tombstone(key, {last_id + 1, tombstone.revision});
     }
   }
 }
 
-void GenerationTable::insert_tombstone(VolumeId last_id, Entry tombstone) {
+void GenerationTable::insert_tombstone(VolumeId last_id, Tombstone tombstone) {
+  tombstones_.emplace(last_id, tombstone);
+  revision_index_.emplace_hint(revision_index_.end(), std::pair(tombstone.revision, last_id),
+                               tombstone.revision);
+}
+
+void GenerationTable::merge_tombstone(VolumeId last_id, Tombstone tombstone) {
   // The merged entry has the latest revision, so it reaches every copy that lacks a part of it.
   const auto merge_neighbor = [&](VolumeId neighbor_id) {
     if (is_deleted(neighbor_id)) {
-      const auto [key, neighbor] = *find_entry(neighbor_id);
+      const auto [key, neighbor] = *find_tombstone(neighbor_id);
       erase_ids(neighbor.first_id, key);
       last_id = std::max(last_id, key);
       tombstone = {std::min(tombstone.first_id, neighbor.first_id),
@@ -233,7 +293,7 @@ void GenerationTable::insert_tombstone(VolumeId last_id, Entry tombstone) {
   if (last_id < std::numeric_limits<VolumeId>::max()) {
     merge_neighbor(last_id + 1);
   }
-  insert_entry(last_id, tombstone);
+  insert_tombstone(last_id, tombstone);
 }
 
 }  // namespace kobalt

@@ -40,6 +40,8 @@ class GenerationTable {
 
   /// Returns an empty map of revision 0 for most volumes. Valid until the table changes.
   [[nodiscard]] const LayerMap& get_layer_map(VolumeId volume_id) const;
+  /// Returns the layer above the volume's ready snapshots.
+  [[nodiscard]] LayerId get_first_mutable_layer(VolumeId volume_id) const;
   [[nodiscard]] const GrantTable& get_grants() const { return grants_; }
 
   /// Appends the ids that `tombstone` covers and that are not deleted in this table. Returns false
@@ -54,6 +56,10 @@ class GenerationTable {
   /// the revision at which it has `page_size` of them.
   [[nodiscard]] proto::GenerationUpdate build_update(std::uint64_t known_revision,
                                                      int page_size = kWholeTable) const;
+  /// Like build_update, but with only the tombstones and the layer maps, in the form that
+  /// list_recent_deletions gives them.
+  [[nodiscard]] proto::GenerationUpdate build_deletion_update(std::uint64_t known_revision,
+                                                              int page_size) const;
   [[nodiscard]] std::vector<proto::GenerationEntry> list_tombstones() const;
   /// Returns the tombstones and the layer maps of the entries of the last kRecentRevisionCount
   /// revisions, the newest first, until their encoded size reaches `max_bytes`. The result's entry
@@ -61,39 +67,53 @@ class GenerationTable {
   [[nodiscard]] std::vector<proto::GenerationEntry> list_recent_deletions(
       std::size_t max_bytes) const;
 
+  /// Starts to load what `update` changes into the processor's cache. A large table is not in it,
+  /// and the loads then overlap instead of following each other.
+  void prefetch_entries(const proto::GenerationUpdate& update) const;
   /// Fails with kConflict and no effect if the update's base revision is ahead of this table.
   Result<void> apply_update(const proto::GenerationUpdate& update);
 
  private:
-  struct Entry {
-    /// Below the entry's key only in a tombstone.
+  struct Tombstone {
     VolumeId first_id = 0;
     std::uint64_t revision = 0;
   };
 
-  struct Generations {
-    Generation latest = 0;
-    Generation exclusive = 0;
+  /// Every server applies every snapshot of every volume, so one lookup finds all that it changes.
+  struct Volume {
+    std::uint64_t revision = 0;
+    Generation generation = 0;
+    Generation exclusive_generation = 0;
+    LayerId first_mutable_layer = 0;
+    LayerMap layer_map;
   };
 
-  /// Returns the entry that covers `volume_id`, or null.
-  [[nodiscard]] const std::pair<const VolumeId, Entry>* find_entry(VolumeId volume_id) const;
+  /// Returns the tombstone that covers `volume_id`, or null.
+  [[nodiscard]] const std::pair<const VolumeId, Tombstone>* find_tombstone(
+      VolumeId volume_id) const;
+  void prefetch_volume(VolumeId volume_id) const;
   [[nodiscard]] proto::GenerationEntry encode_entry(VolumeId volume_id,
                                                     std::uint64_t revision) const;
-  void insert_entry(VolumeId last_id, Entry entry);
+  [[nodiscard]] proto::GenerationEntry encode_deletion(VolumeId volume_id,
+                                                       std::uint64_t deletion_revision) const;
+  [[nodiscard]] proto::GenerationUpdate build_page(std::uint64_t known_revision, int page_size,
+                                                   bool has_only_deletions) const;
   /// Leaves the ids from `first_id` to `last_id` without an entry.
   void erase_ids(VolumeId first_id, VolumeId last_id);
-  void insert_tombstone(VolumeId last_id, Entry tombstone);
+  void insert_tombstone(VolumeId last_id, Tombstone tombstone);
+  /// Like insert_tombstone, but joins it with the adjacent ones.
+  void merge_tombstone(VolumeId last_id, Tombstone tombstone);
 
   std::uint64_t revision_ = 0;
-  /// Keyed by the last id that the entry covers. No two overlap.
-  absl::btree_map<VolumeId, Entry> entries_;
-  /// Has every entry that is not a tombstone.
-  absl::flat_hash_map<VolumeId, Generations> generations_;
-  absl::flat_hash_map<VolumeId, LayerMap> layer_maps_;
+  /// Keyed by the last id that each covers. They overlap neither each other nor `volumes_`.
+  absl::btree_map<VolumeId, Tombstone> tombstones_;
+  absl::flat_hash_map<VolumeId, Volume> volumes_;
+  /// The keys of `volumes_`.
+  absl::btree_set<VolumeId> volume_ids_;
   GrantTable grants_;
-  /// The revision and the key of each entry.
-  absl::btree_set<std::pair<std::uint64_t, VolumeId>> revision_index_;
+  /// Maps the revision and the key of each entry to the revision of its deletion: that of the
+  /// tombstone, or of a layer map with rules, or else 0.
+  absl::btree_map<std::pair<std::uint64_t, VolumeId>, std::uint64_t> revision_index_;
 };
 
 }  // namespace kobalt

@@ -136,6 +136,32 @@ TEST(GenerationTableTest, ListsRecentDeletionsByTheirOwnRevision) {
   EXPECT_THAT(list_deletions(table, 1000), ElementsAre(Pair(20, 3), Pair(40, 1)));
 }
 
+TEST(GenerationTableTest, PagesOfDeletionsCountOnlyDeletions) {
+  GenerationTable table;
+  table.set_entry(make_entry(10, 2, 1));
+  table.set_entry(make_tombstone(20, 3, 4));
+  table.set_entry(make_entry(30, 4, 1));
+  proto::GenerationEntry folded = make_entry(40, 5, 1);
+  folded.mutable_layer_map()->set_revision(1);
+  folded.mutable_layer_map()->add_rules()->set_last(1);
+  table.set_entry(folded);
+  table.set_entry(make_entry(50, 6, 1));
+
+  const proto::GenerationUpdate first = table.build_deletion_update(0, 2);
+  EXPECT_TRUE(first.is_partial());
+  EXPECT_EQ(first.revision(), 5);
+  ASSERT_EQ(first.entries_size(), 2);
+  EXPECT_EQ(first.entries(0).SerializeAsString(), make_tombstone(20, 3, 4).SerializeAsString());
+  folded.set_revision(1);
+  folded.clear_generation();
+  EXPECT_EQ(first.entries(1).SerializeAsString(), folded.SerializeAsString());
+
+  const proto::GenerationUpdate last = table.build_deletion_update(first.revision(), 2);
+  EXPECT_FALSE(last.is_partial());
+  EXPECT_EQ(last.revision(), 6);
+  EXPECT_TRUE(last.entries().empty());
+}
+
 TEST(GenerationTableTest, RefusesUpdateWithAGap) {
   GenerationTable source;
   source.set_entry(make_entry(1, 1, 1));
@@ -162,14 +188,14 @@ TEST(GenerationTableTest, ReplacesAndForwardsEveryPartOfAnEntry) {
     EXPECT_EQ(update.entries(0).SerializeAsString(), entry.SerializeAsString());
   };
   set_and_forward();
-  EXPECT_EQ(table.get_grants().get_first_mutable_layer(7), 3);
+  EXPECT_EQ(table.get_first_mutable_layer(7), 3);
   EXPECT_EQ(table.get_grants().find_grants(7)->size(), 1);
 
   entry.set_revision(2);
   entry.clear_layer_map();
   entry.clear_grants();
   set_and_forward();
-  EXPECT_EQ(table.get_grants().get_first_mutable_layer(7), 0);
+  EXPECT_EQ(table.get_first_mutable_layer(7), 0);
   EXPECT_EQ(table.get_grants().find_grants(7), nullptr);
 }
 

@@ -42,19 +42,11 @@ void GrantTable::set_grants(VolumeId volume_id, const GrantList& grants) {
       }
     }
   }
-  LayerId first_mutable_layer = 0;
   GrantList gateway_grants;
   for (const proto::AccessGrant& grant : grants) {
-    if (grant.gateway_id() == kAllCallersId) {
-      first_mutable_layer = grant.first_writable_layer();
-    } else {
+    if (grant.gateway_id() != kAllCallersId) {
       *gateway_grants.Add() = grant;
     }
-  }
-  if (first_mutable_layer == 0) {
-    first_mutable_layers_.erase(volume_id);
-  } else {
-    first_mutable_layers_[volume_id] = first_mutable_layer;
   }
   if (!gateway_grants.empty()) {
     for (auto& [key, permission] : list_permissions(volume_id, gateway_grants)) {
@@ -62,17 +54,6 @@ void GrantTable::set_grants(VolumeId volume_id, const GrantList& grants) {
     }
     grants_.emplace(volume_id, std::move(gateway_grants));
   }
-}
-
-GrantList GrantTable::encode_grants(VolumeId volume_id) const {
-  const GrantList* gateway_grants = find_grants(volume_id);
-  GrantList grants = gateway_grants == nullptr ? GrantList() : *gateway_grants;
-  if (const LayerId layer_id = get_first_mutable_layer(volume_id); layer_id != 0) {
-    proto::AccessGrant& grant = *grants.Add();
-    grant.set_gateway_id(kAllCallersId);
-    grant.set_first_writable_layer(layer_id);
-  }
-  return grants;
 }
 
 const GrantList* GrantTable::find_grants(VolumeId volume_id) const {
@@ -89,11 +70,6 @@ std::optional<LayerId> GrantTable::find_writable_layer(std::uint64_t credential_
     }
   }
   return std::nullopt;
-}
-
-LayerId GrantTable::get_first_mutable_layer(VolumeId volume_id) const {
-  const LayerId* layer_id = find_value(first_mutable_layers_, volume_id);
-  return layer_id == nullptr ? 0 : *layer_id;
 }
 
 bool GrantTable::allows_read(std::uint64_t credential_id, VolumeId volume_id,

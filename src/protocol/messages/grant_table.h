@@ -22,19 +22,15 @@ inline constexpr std::uint64_t kAllCallersId = 1;
 /// The grants of all volumes, indexed so that checking a gateway's request takes one lookup.
 class GrantTable {
  public:
-  /// Replaces the volume's grants.
+  /// Replaces the volume's grants. Ignores the one for kAllCallersId, which GenerationTable keeps.
   void set_grants(VolumeId volume_id, const GrantList& grants);
   /// Returns the grants of gateways, or null if the volume has none.
   [[nodiscard]] const GrantList* find_grants(VolumeId volume_id) const;
-  /// Returns what set_grants needs to restore the volume's grants.
-  [[nodiscard]] GrantList encode_grants(VolumeId volume_id) const;
 
   /// Returns the lowest layer that the credential may write, or nothing unless its gateway holds or
   /// shares the volume.
   [[nodiscard]] std::optional<LayerId> find_writable_layer(std::uint64_t credential_id,
                                                            VolumeId volume_id) const;
-  /// Returns the layer above the volume's ready snapshots.
-  [[nodiscard]] LayerId get_first_mutable_layer(VolumeId volume_id) const;
   [[nodiscard]] bool allows_read(std::uint64_t credential_id, VolumeId volume_id,
                                  const LayerSet& layers) const;
 
@@ -58,8 +54,6 @@ class GrantTable {
   static std::vector<std::pair<Key, Permission>> list_permissions(VolumeId volume_id,
                                                                   const GrantList& grants);
 
-  /// The grants for kAllCallersId. Every volume with a snapshot has one, on every server.
-  absl::flat_hash_map<VolumeId, LayerId> first_mutable_layers_;
   absl::flat_hash_map<VolumeId, GrantList> grants_;
   absl::flat_hash_map<Key, std::vector<Permission>> permissions_;
 };

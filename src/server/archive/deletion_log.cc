@@ -18,8 +18,9 @@ namespace {
 
 using Segments = google::protobuf::RepeatedPtrField<proto::DeletionSegment>;
 
-/// A segment is replaced once it exceeds twice its first complete size by this much.
 constexpr std::uint64_t kSegmentSlackBytes = 256 * kKiB;
+/// Guests wait while a page is encoded.
+constexpr int kPageSize = 1024;
 constexpr std::size_t kMaxReplyBytes = kMiB;
 
 template <typename Predicate>
@@ -38,11 +39,13 @@ bool is_same_history(const proto::DeletionSegment& segment, std::uint64_t revisi
 }
 
 /// Returns the segment that gets the changes of a table of `revision`, which may be a new one.
-proto::DeletionSegment select_segment(const Segments& segments, std::uint64_t revision) {
+proto::DeletionSegment select_segment(const Disk& disk, std::uint64_t revision) {
+  const Segments& segments = disk.get_record().deletion_segments();
   if (!segments.empty()) {
     const proto::DeletionSegment& last = *segments.rbegin();
     if (is_same_history(last, revision) &&
-        (!is_complete(last) || last.size_bytes() <= 2 * last.table_bytes() + kSegmentSlackBytes)) {
+        (!is_complete(last) ||
+         last.size_bytes() <= compute_segment_limit(last, disk.get_disk_id()))) {
       return last;
     }
   }
@@ -64,23 +67,6 @@ void store_segment(Segments& segments, const proto::DeletionSegment& segment) {
   if (segments.size() == kDeletionSlotCount) {
     segments.erase(segments.begin());
   }
-}
-
-/// Each entry of the result has the revision of its deletion.
-proto::GenerationUpdate select_deletions(const proto::GenerationUpdate& page) {
-  proto::GenerationUpdate deletions;
-  deletions.set_revision(page.revision());
-  for (const proto::GenerationEntry& entry : page.entries()) {
-    if (entry.is_deleted()) {
-      *deletions.add_entries() = entry;
-    } else if (!entry.layer_map().rules().empty()) {
-      proto::GenerationEntry& deletion = *deletions.add_entries();
-      deletion.set_volume_id(entry.volume_id());
-      deletion.set_revision(entry.layer_map().revision());
-      *deletion.mutable_layer_map() = entry.layer_map();
-    }
-  }
-  return deletions;
 }
 
 /// The result is empty if the segment is damaged. The other disks have the same deletions.
@@ -155,6 +141,23 @@ void read_deletion_log(const ReplicaContext& context, const proto::ReadDeletionL
 
 }  // namespace
 
+std::uint64_t compute_segment_limit(const proto::DeletionSegment& segment, std::uint64_t disk_id) {
+  constexpr std::uint64_t kStepCount = 256;
+  const std::uint64_t growth_bytes = segment.table_bytes() + kSegmentSlackBytes;
+  return segment.table_bytes() + growth_bytes + growth_bytes * (disk_id % kStepCount) / kStepCount;
+}
+
+void extend_segment(proto::DeletionSegment& segment, std::uint64_t page_bytes,
+                    std::uint64_t page_revision, std::uint64_t table_revision) {
+  segment.set_size_bytes(segment.size_bytes() + page_bytes);
+  if (!is_complete(segment)) {
+    segment.set_table_bytes(segment.size_bytes());
+    // An entry that has changed since the segment began has taken its older deletions along.
+    segment.set_start_revision(table_revision);
+  }
+  segment.set_revision(page_revision);
+}
+
 void DeletionLog::save_deletions(const Disk& disk, Task done) {
   if (!context_.view.is_enabled(Feature::kDeletionLogs) ||
       context_.view.get_deletion_revision() == 0) {
@@ -182,8 +185,7 @@ Disk* DeletionLog::find_disk(const Writer& writer) const {
 void DeletionLog::write_next_page(const std::shared_ptr<Writer>& writer) {
   const Disk& disk = *find_disk(*writer);
   const ClusterView& view = context_.view;
-  proto::DeletionSegment segment =
-      select_segment(disk.get_record().deletion_segments(), view.get_generation_revision());
+  proto::DeletionSegment segment = select_segment(disk, view.get_generation_revision());
   auto& tasks = writer->tasks;
   while (!tasks.empty() && is_complete(segment) && tasks.front().first <= segment.revision()) {
     Task task = std::move(tasks.front().second);
@@ -194,15 +196,12 @@ void DeletionLog::write_next_page(const std::shared_ptr<Writer>& writer) {
     writers_.erase(writer->disk_index);
     return;
   }
-  const proto::GenerationUpdate deletions =
-      select_deletions(view.build_update(view.get_epoch(), segment.revision()).generations());
+  proto::GenerationUpdate deletions = view.build_deletion_update(segment.revision(), kPageSize);
+  deletions.clear_base_revision();
+  deletions.clear_is_partial();
   std::string content = deletions.SerializeAsString();
   const std::uint64_t offset_bytes = segment.size_bytes();
-  segment.set_size_bytes(offset_bytes + content.size());
-  if (!is_complete(segment)) {
-    segment.set_table_bytes(segment.size_bytes());
-  }
-  segment.set_revision(deletions.revision());
+  extend_segment(segment, content.size(), deletions.revision(), view.get_generation_revision());
   append_to_slot(
       disk.get_store(), get_deletion_slot(segment.slot()), offset_bytes, std::move(content),
       context_.lifetime.guard(std::bind_front(&DeletionLog::finish_page, this, writer, segment)));

@@ -41,6 +41,14 @@ class DeletionLog {
   std::map<std::uint16_t, std::weak_ptr<Writer>> writers_;
 };
 
+/// Returns the size above which a complete segment is replaced. It depends on the random `disk_id`,
+/// because all disks of the cluster would otherwise read the whole table at the same time.
+std::uint64_t compute_segment_limit(const proto::DeletionSegment& segment, std::uint64_t disk_id);
+
+/// Accounts for a page that ends at `page_revision`, of a table that has reached `table_revision`.
+void extend_segment(proto::DeletionSegment& segment, std::uint64_t page_bytes,
+                    std::uint64_t page_revision, std::uint64_t table_revision);
+
 /// Serves kReadDeletionLog.
 void register_deletion_log_method(const ReplicaContext& context, RpcServer& rpc_server);
 

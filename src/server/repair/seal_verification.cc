@@ -79,7 +79,7 @@ bool needs_seal_verification(const ReplicaContext& context, const Caller& caller
                              VolumeId volume_id) {
   const GrantTable& grants = context.view.get_grants();
   return caller.role == PeerRole::kGateway && !is_mutated("r6_trust_restricted_seal") &&
-         (grants.get_first_mutable_layer(volume_id) > 0 ||
+         (context.view.get_first_mutable_layer(volume_id) > 0 ||
           grants.find_writable_layer(caller.credential_id, volume_id) != LayerId{0});
 }
 

@@ -39,7 +39,7 @@ Result<void> authorize_unrestricted(const ReplicaContext& context, const Caller&
 Result<void> check_layer_mutable(const ClusterView& view, const BlockRequest& request) {
   const VolumeId volume_id = request.header.key.volume_id;
   const LayerId layer_id = request.fragment.layer_id;
-  if (layer_id < view.get_grants().get_first_mutable_layer(volume_id) &&
+  if (layer_id < view.get_first_mutable_layer(volume_id) &&
       request.header.generation >= view.get_issued_generation(volume_id) &&
       view.get_layer_map(volume_id).resolve_layer(layer_id)) {
     return make_error(ErrorCode::kPermissionDenied,
