@@ -48,7 +48,7 @@ Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, 
       loss_acceptance_(state_, tracker_, loop_.generate_random()),
       plans_(loop_, state_, tracker_),
       map_sender_(loop_, state_.get_history()),
-      distributor_(context, state_, tracker_),
+      distributor_(context, state_, tracker_, generation_log_),
       quorum_(loop_, state_, std::move(content.recent_changes)),
       pipeline_(loop_, {log, quorum_}, state_, options_.epoch_interval,
                 [this] { handle_commit(); }),
@@ -225,7 +225,8 @@ Result<std::string> Leader::handle_heartbeat(proto::HeartbeatRequest request,
                          decode_version(request.cluster_version()) < state_.get_version() ||
                          request.generation_revision() < state_.get_generation_revision();
   if (is_behind && (pipeline_.is_established() || is_mutated("commit_send_unconfirmed_update"))) {
-    reply_bytes = generation_log_.encode_update(known_epoch, request.generation_revision());
+    reply_bytes = generation_log_.encode_update(known_epoch, request.generation_revision(),
+                                                proto::HeartbeatReply::kUpdateFieldNumber);
   }
   activity_.record_heartbeat(*server_id, request.samples());
   lost_changes_.record_heartbeat(*server_id);

@@ -67,6 +67,7 @@ class Leader {
   KeyCustody& get_key_custody() { return key_custody_; }
   LossAcceptance& get_loss_acceptance() { return loss_acceptance_; }
   SalvageFence& get_salvage_fence() { return salvage_fence_; }
+  GenerationLog& get_generation_log() { return generation_log_; }
   UpdateDistributor& get_distributor() { return distributor_; }
   MapSender& get_map_sender() { return map_sender_; }
   SpaceMeter& get_space_meter() { return space_meter_; }
@@ -132,8 +133,8 @@ class Leader {
   SalvageFence salvage_fence_{state_, leases_};
   PlanCache plans_;
   MapSender map_sender_;
-  UpdateDistributor distributor_;
   GenerationLog generation_log_{state_, options_.generation_page_size};
+  UpdateDistributor distributor_;
   CommitQuorum quorum_;
   TransactionPipeline pipeline_;
   RecoveryService recovery_;

@@ -103,12 +103,14 @@ void handle_registration(Leader& leader, proto::RegisterServerRequest request,
           });
         });
       },
-      [](Leader& self, const auto& queued, proto::RegisterServerReply reply, Responder pending) {
+      [](Leader& self, const auto& queued, const proto::RegisterServerReply& reply,
+         Responder pending) {
         self.get_tracker().record_registration(queued.server_id());
-        *reply.mutable_update() =
-            self.get_state().build_server_update(queued.known_epoch(), queued.generation_revision(),
-                                                 self.get_options().generation_page_size);
-        pending.send_reply(reply);
+        std::string bytes = self.get_generation_log().encode_update(
+            queued.known_epoch(), queued.generation_revision(),
+            proto::RegisterServerReply::kUpdateFieldNumber);
+        reply.AppendToString(&bytes);
+        pending.send_reply(Message{to_byte_span(bytes)});
       });
 }
 
@@ -260,8 +262,12 @@ void handle_renewal(Leader& leader, proto::RenewLeasesRequest request, Responder
     responder.send_result(renew(leader, draft, request));
     return;
   }
-  RequestRouter::submit_request(leader, Scope::kQuery, std::move(request), std::move(responder),
-                                renew, kSendReply);
+  RequestRouter::submit_request(
+      leader, Scope::kQuery, std::move(request), std::move(responder), renew,
+      [](Leader& self, const auto&, proto::RenewLeasesReply reply, Responder pending) {
+        self.get_distributor().withhold_unpushed_layers(reply);
+        pending.send_reply(reply);
+      });
 }
 
 /// Only a server can show that etcd was restored, and an override would hide that for good.

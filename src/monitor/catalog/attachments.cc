@@ -292,12 +292,18 @@ Result<proto::RenewLeasesReply> renew_leases(ChangeDraft& draft, LeaseTable& lea
       return forward_error(validity);
     }
   }
+  // In a short loop of their own, the cache misses of the lookups overlap.
+  for (const proto::Attachment& attachment : request.attachments()) {
+    if (const auto* volume =
+            find_attachment(draft, attachment.volume_id(), attachment.generation())) {
+      leases.renew_lease(*volume, now);
+    }
+  }
   proto::RenewLeasesReply reply;
   reply.set_lease_nanoseconds(leases.get_lease_duration().count());
   for (const proto::Attachment& attachment : request.attachments()) {
     if (const proto::VolumeRecord* volume =
             find_attachment(draft, attachment.volume_id(), attachment.generation())) {
-      leases.renew_lease(*volume, now);
       record_holder_progress(draft, *volume, attachment);
       forget_expired_lease(draft, leases, *draft.find_volume(attachment.volume_id()), now);
       volume = draft.find_volume(attachment.volume_id());

@@ -58,6 +58,8 @@ void CommitQuorum::store_commit(const proto::StateChange& change, std::string_vi
   const Duration timeout = compute_witness_timeout();
   asks_all_voters_ = timeout == Duration::zero();
   append_commit(commits_, change, {});
+  // No voter knows this commit: handle_poll accepts only those of `commits_`.
+  stored_ids_.reset();
   recent_changes_.add_change(change.sequence(), bytes);
   is_started_ = true;
   commit_start_time_ = loop_.get_time();
@@ -110,6 +112,7 @@ bool CommitQuorum::can_commit_with_half() const {
 void CommitQuorum::stop_ordering() {
   completion_ = nullptr;
   voters_.clear();
+  stored_ids_.reset();
 }
 
 void CommitQuorum::handle_poll(const proto::CommitReport& report, Responder responder) {
@@ -124,6 +127,7 @@ void CommitQuorum::handle_poll(const proto::CommitReport& report, Responder resp
     voter.poll->send_error({ErrorCode::kConflict, "a later poll has replaced this one"});
   }
   voter.report = report;
+  stored_ids_[server_id] = is_same_commit(report.known_state().commit(), get_last_commit(commits_));
   voter.report_time = loop_.get_time();
   voter.disk_ids = std::move(disk_ids);
   voter.poll = std::move(responder);
@@ -241,11 +245,7 @@ bool CommitQuorum::has_quorum(ServerPredicate has_stored, ServerPredicate has_ar
           has_commit_quorum(commits_.previous_sets(), has_stored, has_archived, accepts_half));
 }
 
-bool CommitQuorum::has_stored(ServerId server_id) const {
-  const Voter* voter = find_value(voters_, server_id);
-  return voter != nullptr &&
-         is_same_commit(voter->report.known_state().commit(), get_last_commit(commits_));
-}
+bool CommitQuorum::has_stored(ServerId server_id) const { return stored_ids_[server_id]; }
 
 bool CommitQuorum::has_archived(ServerId server_id) const {
   if (!has_stored(server_id)) {

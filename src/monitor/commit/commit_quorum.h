@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -98,6 +100,8 @@ class CommitQuorum {
   RecentChanges recent_changes_;
   ArchiveSource archive_source_{loop_, state_, commits_, recent_changes_};
   std::map<ServerId, Voter> voters_;
+  /// By server id, the voters that report the last commit. Each poll counts them.
+  std::bitset<std::numeric_limits<ServerId>::max() + 1> stored_ids_;
   absl::btree_set<ServerId> consistent_server_ids_;
   /// Set while a commit waits for its quorum.
   Task completion_;

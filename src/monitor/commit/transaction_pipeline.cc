@@ -18,6 +18,13 @@ constexpr std::size_t kMaxBatchOperations = 1024;
 /// A batch with this many bytes of volume records takes no further command.
 constexpr std::uint64_t kMaxBatchVolumeBytes = 4 * kMiB;
 
+/// A commit costs the leader, etcd and the witnesses about as much as ten commands. So the interval
+/// after a batch of several operations grows with their number. It delays no lone sender, and at
+/// most limits the rate to 2,000 operations per second.
+constexpr Duration kBatchIntervalPerOperation = 500us;
+constexpr Duration kMaxBatchInterval = 5ms;
+constexpr std::ptrdiff_t kMinPacedOperationCount = 3;
+
 constexpr Duration kStallTimeout = 500ms;
 /// Gives the servers time to show that the state is stale before it answers any query.
 constexpr Duration kFirstStallTimeout = 1500ms;
@@ -45,7 +52,8 @@ TransactionPipeline::TransactionPipeline(EventLoop& loop, Stores stores, Cluster
       stale_reason_(state.get_stale_reason()),
       next_epoch_time_(loop.get_time()),
       is_busy_(true),
-      stall_timer_(loop) {
+      stall_timer_(loop),
+      batch_timer_(loop) {
   loop_.defer_task(lifetime_.guard([this] { begin_term(); }));
 }
 
@@ -153,11 +161,13 @@ void TransactionPipeline::run_step() {
   } else if (is_compaction_due && !(was_compacting_ && has_batch())) {
     was_compacting_ = true;
     compact_log();
-  } else if (has_batch()) {
+  } else if (!has_batch()) {
+    is_busy_ = false;
+  } else if (const TimePoint now = loop_.get_time(); now < next_batch_time_) {
+    batch_timer_.start(next_batch_time_ - now, [this] { finish_step(); });
+  } else {
     was_compacting_ = false;
     run_batch();
-  } else {
-    is_busy_ = false;
   }
 }
 
@@ -219,6 +229,11 @@ void TransactionPipeline::run_batch() {
   const bool needs_quorum = draft.has_edits();
   KOBALT_CHECK(!needs_quorum || (is_established_ && !is_marked_stale()));
   run_operations(Scope::kPositions, draft, batch);
+  if (const std::ptrdiff_t count = std::ssize(batch.completions);
+      count >= kMinPacedOperationCount) {
+    next_batch_time_ = loop_.get_time() +
+                       std::min<Duration>(kBatchIntervalPerOperation * count, kMaxBatchInterval);
+  }
   if (!is_mutated("upgrade_keep_schema_version")) {
     stores_.log.set_next_schema(draft.get_version());
   }

@@ -17,7 +17,8 @@ namespace kobalt {
 /// Puts all operations in one order (rule R3) and commits them in batches, one batch at a time.
 /// An operation's completion runs after its batch has been written to the log, stored by a commit
 /// quorum and applied to the state, or, for a batch without edits, after leadership has been
-/// confirmed. Operations are thus linearizable. Between batches it compacts the log.
+/// confirmed. Operations are thus linearizable. Between batches it compacts the log. Under a stream
+/// of concurrent operations it waits briefly, so that more of them share a commit.
 class TransactionPipeline {
  public:
   /// Edits the draft and returns the completion.
@@ -135,6 +136,7 @@ class TransactionPipeline {
   std::optional<PendingCommit> pending_;
   std::optional<CheckpointEncoder> checkpoint_;
 
+  TimePoint next_batch_time_ = TimePoint::min();
   TimePoint next_epoch_time_;
   std::optional<Duration> expedited_interval_;
   /// The epoch for which the commit sets were last considered.
@@ -147,6 +149,7 @@ class TransactionPipeline {
   /// Batches and parts of a checkpoint alternate.
   bool was_compacting_ = false;
   Timer stall_timer_;
+  Timer batch_timer_;
   Lifetime lifetime_;
 };
 

@@ -19,16 +19,22 @@ constexpr std::size_t kActivationsPerStep = 5;
 constexpr Duration kActivationInterval = std::chrono::milliseconds(1);
 /// Bounds the leader's time for pushing grants, whatever the size of the cluster.
 constexpr Duration kPushIntervalPerServer = std::chrono::microseconds(100);
-/// No I/O waits for a ready snapshot's push. From 250 servers on, heartbeats are as frequent.
+/// In a series of snapshots, the holder learns of a new layer only after its push.
+constexpr Duration kLayerPushIntervalPerServer = std::chrono::microseconds(500);
+/// No I/O waits for a ready snapshot's push.
 constexpr Duration kSnapshotPushIntervalPerServer = std::chrono::milliseconds(2);
+/// From this many servers on, a server's next heartbeat precedes the end of that interval. So only
+/// the first snapshot of a series is pushed.
+constexpr std::size_t kMinServerCountForSinglePush = 250;
 
 }  // namespace
 
 UpdateDistributor::UpdateDistributor(const RpcContext& context, const ClusterState& state,
-                                     const ServerTracker& tracker)
+                                     const ServerTracker& tracker, GenerationLog& generation_log)
     : context_(context),
       state_(state),
       tracker_(tracker),
+      generation_log_(generation_log),
       committed_epoch_(state.get_map().epoch),
       staged_epoch_(committed_epoch_),
       activated_epoch_(staged_epoch_),
@@ -36,6 +42,7 @@ UpdateDistributor::UpdateDistributor(const RpcContext& context, const ClusterSta
       activation_timer_(context.loop),
       pushed_revision_(state.get_generation_revision()),
       push_timer_(context.loop),
+      layer_push_timer_(context.loop),
       snapshot_push_timer_(context.loop) {}
 
 void UpdateDistributor::distribute_epoch() {
@@ -48,9 +55,19 @@ void UpdateDistributor::distribute_epoch() {
 
 // A restricted gateway's I/O waits for its grant and generation, so they do not wait for a round.
 void UpdateDistributor::push_grants() {
+  bool has_new_snapshot =
+      state_.get_snapshot_revision() > std::max(pushed_revision_, skipped_snapshot_revision_);
+  if (has_new_snapshot && snapshot_push_timer_.is_pending()) {
+    has_new_snapshot = false;
+    if (state_.get_map().servers.size() >= kMinServerCountForSinglePush) {
+      skipped_snapshot_revision_ = state_.get_snapshot_revision();
+      start_snapshot_interval();
+    }
+  }
+  const bool has_new_layer =
+      state_.get_granted_layer_revision() > pushed_revision_ && !layer_push_timer_.is_pending();
   const bool is_due =
-      state_.get_grant_revision() > pushed_revision_ ||
-      (state_.get_snapshot_revision() > pushed_revision_ && !snapshot_push_timer_.is_pending());
+      state_.get_grant_revision() > pushed_revision_ || has_new_layer || has_new_snapshot;
   if (push_timer_.is_pending() || !is_due || is_mutated("grant_skip_push")) {
     return;
   }
@@ -65,7 +82,26 @@ void UpdateDistributor::push_grants() {
     }
   }
   push_timer_.start(kPushIntervalPerServer * std::ssize(map.servers), [this] { push_grants(); });
-  snapshot_push_timer_.start(kSnapshotPushIntervalPerServer * std::ssize(map.servers),
+  layer_push_timer_.start(kLayerPushIntervalPerServer * std::ssize(map.servers),
+                          [this] { push_grants(); });
+  start_snapshot_interval();
+}
+
+void UpdateDistributor::withhold_unpushed_layers(proto::RenewLeasesReply& reply) {
+  const auto is_withheld = [this](const proto::VolumeInfo& info) {
+    const proto::VolumeRecord* volume = find_value(state_.get_volumes(), info.volume_id());
+    const bool is_waiting = info.has_pending_snapshot() && volume != nullptr &&
+                            !volume->grants().empty() && volume->revision() > pushed_revision_ &&
+                            state_.get_grant_revision() <= pushed_revision_;
+    return withheld_volume_ids_.erase(info.volume_id()) == 0 && is_waiting &&
+           withheld_volume_ids_.insert(info.volume_id()).second;
+  };
+  auto& volumes = *reply.mutable_changed();
+  volumes.erase(std::remove_if(volumes.begin(), volumes.end(), is_withheld), volumes.end());
+}
+
+void UpdateDistributor::start_snapshot_interval() {
+  snapshot_push_timer_.start(kSnapshotPushIntervalPerServer * std::ssize(state_.get_map().servers),
                              [this] { push_grants(); });
 }
 
@@ -135,8 +171,10 @@ void UpdateDistributor::stage_update(ServerId server_id, Epoch epoch, RequestCac
   if (is_new) {
     proto::StageUpdateRequest request;
     request.set_epoch(epoch);
-    *request.mutable_update() = state_.build_server_update(known_epoch, known_revision);
-    cached->second = request.SerializeAsString();
+    cached->second = generation_log_.encode_update(known_epoch, known_revision,
+                                                   proto::StageUpdateRequest::kUpdateFieldNumber,
+                                                   GenerationTable::kDefaultPageSize);
+    request.AppendToString(&cached->second);
   }
   auto handle_reply = [this, server_id, completion = std::move(completion)](
                           const Result<proto::StageUpdateReply>& reply) mutable {

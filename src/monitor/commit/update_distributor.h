@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <memory>
 #include <string>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "io/timer.h"
+#include "monitor/commit/generation_log.h"
 #include "monitor/servers/server_tracker.h"
 #include "protocol/rpc/rpc_channel.h"
 
@@ -22,7 +24,7 @@ class UpdateDistributor {
  public:
   /// The references outlive the distributor.
   UpdateDistributor(const RpcContext& context, const ClusterState& state,
-                    const ServerTracker& tracker);
+                    const ServerTracker& tracker, GenerationLog& generation_log);
 
   /// Starts a round if the committed epoch is new, and sends any change of a volume with grants.
   void distribute_epoch();
@@ -35,6 +37,10 @@ class UpdateDistributor {
   [[nodiscard]] bool is_unfenced(ServerId server_id, std::uint64_t revision) const;
   [[nodiscard]] bool has_unfenced_server(std::uint64_t revision) const;
 
+  /// Removes from `reply` the volumes whose new layer waits for its push, since the servers would
+  /// refuse the holder's writes until then. The holder's next renewal gets them in any case.
+  void withhold_unpushed_layers(proto::RenewLeasesReply& reply);
+
   /// Returns the last epoch whose staging has ended.
   [[nodiscard]] Epoch get_activated_epoch() const { return activated_epoch_; }
 
@@ -46,6 +52,7 @@ class UpdateDistributor {
   void schedule_round();
   void start_round();
   void push_grants();
+  void start_snapshot_interval();
   RpcChannel& get_channel(ServerId server_id, const std::string& address);
   /// Returns the highest revision of the generation table that the server is known to have.
   [[nodiscard]] std::uint64_t get_known_revision(ServerId server_id) const;
@@ -57,6 +64,7 @@ class UpdateDistributor {
   RpcContext context_;
   const ClusterState& state_;
   const ServerTracker& tracker_;
+  GenerationLog& generation_log_;
   absl::btree_map<ServerId, std::unique_ptr<RpcChannel>> channels_;
   /// The highest revision of the generation table that each server has confirmed in a reply.
   absl::btree_map<ServerId, std::uint64_t> confirmed_revisions_;
@@ -75,10 +83,15 @@ class UpdateDistributor {
   Timer timer_;
   Timer activation_timer_;
   std::uint64_t pushed_revision_;
+  /// The ready snapshots up to this revision travel only in heartbeat replies.
+  std::uint64_t skipped_snapshot_revision_ = 0;
   /// Pending for the minimum interval after a push.
   Timer push_timer_;
+  /// The same for a next push that only the layers of restricted gateways need.
+  Timer layer_push_timer_;
   /// The same for a next push that would carry only ready snapshots.
   Timer snapshot_push_timer_;
+  absl::btree_set<VolumeId> withheld_volume_ids_;
 };
 
 }  // namespace kobalt

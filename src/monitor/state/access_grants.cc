@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/messages/grant_table.h"
 #include "protocol/messages/layer_codec.h"
 
 namespace kobalt {
@@ -67,6 +66,18 @@ LayerId compute_first_mutable_layer(const proto::VolumeRecord& volume) {
   const auto latest = std::find_if(snapshots.rbegin(), snapshots.rend(),
                                    [](const auto& snapshot) { return snapshot.info().is_ready(); });
   return latest == snapshots.rend() ? 0 : get_top_layer(latest->layers()) + 1;
+}
+
+bool differ_only_in_head_layers(const proto::VolumeRecord& volume, const GrantList& previous) {
+  const auto encode_without_head = [](proto::AccessGrant grant) {
+    // See update_readable_layers.
+    if (grant.snapshot_id() == 0 && !grant.readable().empty()) {
+      grant.mutable_readable(0)->clear_layers();
+    }
+    return grant.SerializeAsString();
+  };
+  return std::ranges::equal(volume.grants(), previous, {}, encode_without_head,
+                            encode_without_head);
 }
 
 bool update_grants(proto::VolumeRecord& volume, const proto::VolumeRecord* previous,

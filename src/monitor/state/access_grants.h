@@ -7,6 +7,7 @@
 #include "base/layers.h"
 #include "monitor/state/monitor_state.pb.h"
 #include "protocol/gateway_id.h"
+#include "protocol/messages/grant_table.h"
 
 namespace kobalt {
 
@@ -29,5 +30,9 @@ LayerId compute_first_mutable_layer(const proto::VolumeRecord& volume);
 /// needs a new revision.
 [[nodiscard]] bool update_grants(proto::VolumeRecord& volume, const proto::VolumeRecord* previous,
                                  const Caller& caller, RevocationLookup find_revocation);
+
+/// Returns whether the grants of `volume` are `previous`, but for the volume's own layers in those
+/// of its holders, which each snapshot extends.
+bool differ_only_in_head_layers(const proto::VolumeRecord& volume, const GrantList& previous);
 
 }  // namespace kobalt

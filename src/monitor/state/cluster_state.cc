@@ -271,6 +271,24 @@ Epoch ClusterState::get_membership_epoch(ServerId server_id, PartitionId partiti
   return row.replicas.contains(server_id) ? replica_epochs_[partition_id] : row.begin_epoch;
 }
 
+void ClusterState::classify_revision(const proto::VolumeRecord& volume) {
+  const GrantList* grants = generations_.get_grants().find_grants(volume.volume_id());
+  const Generation generation = generations_.get_generation(volume.volume_id());
+  // The members of a migration or of a snapshot group learn of a layer without a lease renewal.
+  const bool changes_only_layers =
+      grants != nullptr && !volume.is_deleted() && volume.generation() == generation &&
+      volume.exclusive_generation() == generations_.get_exclusive_generation(volume.volume_id()) &&
+      volume.standby().empty() && !volume.has_snapshot_group() &&
+      differ_only_in_head_layers(volume, *grants);
+  // A server accepts only one generation beyond those that it knows.
+  const bool is_needed = !volume.grants().empty() || grants != nullptr ||
+                         volume.generation() > std::max(generation, 1U);
+  if (is_needed) {
+    std::uint64_t& revision = changes_only_layers ? granted_layer_revision_ : grant_revision_;
+    revision = std::max(revision, volume.revision());
+  }
+}
+
 void ClusterState::apply_volume(proto::VolumeRecord volume) {
   if (volume.revision() != 0) {
     proto::GenerationEntry entry;
@@ -289,12 +307,7 @@ void ClusterState::apply_volume(proto::VolumeRecord volume) {
       grant.set_gateway_id(kAllCallersId);
       grant.set_first_writable_layer(layer_id);
     }
-    const GrantTable& grants = generations_.get_grants();
-    // A server accepts only one generation beyond those that it knows.
-    if (!volume.grants().empty() || grants.find_grants(volume.volume_id()) != nullptr ||
-        volume.generation() > std::max(generations_.get_generation(volume.volume_id()), 1U)) {
-      grant_revision_ = std::max(grant_revision_, volume.revision());
-    }
+    classify_revision(volume);
     if (layer_id > generations_.get_first_mutable_layer(volume.volume_id())) {
       snapshot_revision_ = std::max(snapshot_revision_, volume.revision());
     }

@@ -149,6 +149,9 @@ class ClusterState {
   [[nodiscard]] const auto& get_revocations() const { return revocations_; }
   /// Returns the last generation revision that the servers need in order to authorize requests.
   [[nodiscard]] std::uint64_t get_grant_revision() const { return grant_revision_; }
+  /// Returns the last one that changed only the layers of a volume with grants, by a snapshot or
+  /// its deletion. The servers need it once the holder learns of it. get_grant_revision() omits it.
+  [[nodiscard]] std::uint64_t get_granted_layer_revision() const { return granted_layer_revision_; }
   /// Returns the last generation revision that made a snapshot's layers immutable.
   [[nodiscard]] std::uint64_t get_snapshot_revision() const { return snapshot_revision_; }
 
@@ -195,6 +198,8 @@ class ClusterState {
   void count_members(const PartitionRow& row, int increment);
   void update_replica_epoch(PartitionId partition_id, const PartitionRow& next_row);
   void apply_volume(proto::VolumeRecord volume);
+  /// Precedes the change of `generations_`.
+  void classify_revision(const proto::VolumeRecord& volume);
   void release_name(const std::string& name);
   void release_snapshot_names(const proto::VolumeRecord& previous,
                               const proto::VolumeRecord& volume);
@@ -231,6 +236,7 @@ class ClusterState {
   absl::btree_map<std::string, proto::BackupRecord> backup_records_;
   absl::btree_map<std::uint64_t, proto::GatewayRevocation> revocations_;
   std::uint64_t grant_revision_ = 0;
+  std::uint64_t granted_layer_revision_ = 0;
   std::uint64_t snapshot_revision_ = 0;
   proto::CommitHistory commits_;
   std::vector<VolumeId> changed_volume_ids_;

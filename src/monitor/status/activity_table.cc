@@ -68,7 +68,7 @@ void ActivityTable::record_renewal(const proto::RenewLeasesRequest& request, Tim
            volume->generation() == attachment.generation();
   };
   for (const proto::Attachment& attachment : request.attachments()) {
-    if (is_current(attachment)) {
+    if (volumes_.contains(attachment.volume_id()) && is_current(attachment)) {
       volumes_.erase(attachment.volume_id());
     }
   }

@@ -44,6 +44,9 @@ void ReleaseTracker::record_monitor(const std::string& address,
 
 void ReleaseTracker::record_holder(const proto::RenewLeasesRequest& request,
                                    ClusterVersion version) {
+  if (version >= kMinFinalizedClientVersion && unsupported_renewal_times_.empty()) {
+    return;
+  }
   for (const proto::Attachment& attachment : request.attachments()) {
     const proto::VolumeRecord* volume = find_value(state_.get_volumes(), attachment.volume_id());
     if (volume == nullptr || volume->generation() != attachment.generation()) {
