@@ -19,8 +19,9 @@ from kobalt_bench.scale.driver import Driver, start_driver
 from kobalt_bench.scale.report import Report
 from kobalt_bench.units import MIB
 
+# A witness needs up to 600 MiB for its archive of the catalog, and 400 MiB more to be free.
 CLUSTER_ARGUMENTS = (
-    *("--disks", 1, "--disk-size", "1G", "--sparse", "--tls"),
+    *("--disks", 1, "--disk-size", "2G", "--sparse", "--tls"),
     *("--gateways", 8, "--rebuild-delay", "5s"),
 )
 GUEST_COUNT = 200
