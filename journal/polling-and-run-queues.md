@@ -68,3 +68,70 @@ The first second, in which the load starts, was not traced. The run with three t
 
 The rest of the profile is flat: 41% is system calls, and no function has over 5%. An iteration already makes one
 `sendmsg` per server and one `recv` per ready socket, and [io_uring](event-loop.md) had shown no gain.
+
+## Threads that wait while cores are idle
+
+With 40 servers on 32 cores, 10 to 15 threads waited for a core while 5 to 8 cores were idle. The runs below are from a 32-core
+Intel virtual machine whose speed changed by up to 50% within seconds. So variants were switched at run time in one cluster, in 5 to 10
+alternating phases of 0.3 s each. Cells are medians, and ratios are the medians of each round's ratios. A first series with two phases of
+1.5 s per variant showed only that noise.
+
+### The trace
+
+`sched_switch` and `sched_wakeup` events, for 15 servers and one gateway on 12 cores at 110,000 IOPS:
+
+| Idle cores at a server's wake-up | 1 | 2 | 3 | 5 | 7 |
+|---|---|---|---|---|---|
+| Wake-ups that were queued on a busy core | 40% | 19% | 16% | 17% | 16% |
+
+The share does not fall with the idle cores, and four fifths of those threads stayed on their previous core. So at times the kernel does not
+search for an idle core at all. That fits its `SIS_UTIL` heuristic, which shortens the search as the cores of a cache fill, and ends it at 85%;
+the heuristic could not be switched off to confirm it. A server that was queued behind another waited for 25 µs (median). Behind a gateway's
+thread, which never sleeps, the p99 was 1.6 ms, and 52 of the 70 listed waits of over 1 ms were of that kind. The gateway's threads in turn lost
+up to a quarter of their time to woken servers, which lengthens the iteration that every request passes twice.
+
+### Options
+
+40 servers and three gateways on 32 cores, at 4 KiB. The open loop has 280,000 IOPS, which was 75% of the peak.
+
+| Variant | Peak, ratio | Open loop: CPU time, ratio | Waiting threads | Median, ms | p99, ms: median and worst phase |
+|---|---|---|---|---|---|
+| Before | 1 | 1 | 15.1 | 0.90 | 14, 71 |
+| No polling | 1.03 | 0.86 | 13.2 | 1.31 | 20, 44 |
+| **Polls of 30 µs on a busy machine** | 1.04 | 0.91 | 13.3 | 0.97 | 19, 143 |
+| That, and `sched_yield` in each iteration | 0.95 | 0.89 | 17.5 | 1.34 | 33, 39 |
+| That, and only the gateways yield | 1.13 | 0.92 | 13.4 | 1.21 | 24, 155 |
+| That, and time slices of 300 µs (`sched_setattr`) | 0.99 | 0.92 | 13.3 | 1.61 | 16, 80 |
+| That, and servers ignore events for 100 µs after a cycle | 0.97 | 0.92 | 12.8 | 1.18 | 20, 71 |
+| **The same for 200 µs** | 1.04 | 0.91 | 9.3 | 0.67 | 9, 13 |
+
+Yielding lowered the p99 of closed loops by 15 to 35%, but raised the open loop's median, and a guest at depth 16 falls behind by its mean
+latency. Its peak of 1.13 was 0.96 on 12 cores. `SCHED_BATCH` gained nothing there either.
+
+The last row became `WakeupThrottle`. A timer wakes a thread on its own core, once for several requests, and the sender wakes nobody. With 18
+servers and one gateway on 12 cores, and short polls in all rows but the first:
+
+| Throttle | Peak, ratio | CPU time at the peak, ratio | At 140,000 IOPS: median, ms | p99, ms: median and worst phase |
+|---|---|---|---|---|
+| None | 1 | 1 | 0.92 | 9.2, 22 |
+| 250 µs, if the thread waits for 25% of its running time | 1.14 | 0.94 | 0.59 | 4.3, 20 |
+| The same, even if a delay collects only one loop's events | 1.20 | 0.91 | 0.59 | 5.9, 28 |
+| That from 10% on | 1.19 | 0.91 | 0.51 | 3.7, 10 |
+| That with 400 µs | 1.13 | 0.94 | 0.53 | 4.4, 7 |
+
+The product has 250 µs and 10%. It requires events of several loops, because a guest at depth 1 would otherwise wait for every delay. A
+server with cores of its own does not wait for them, and is never throttled.
+
+### What polling buys
+
+At the peak of 40 servers, about 40% of the servers' samples were polls: their gaps averaged just under 100 µs, so most polls succeeded, and
+each cost several times the sleep that it saved. With three servers on 12 cores, a read at depth 1 takes 28 µs with polls of 100 µs, 35 µs if the
+servers' last 15 µs, and 45 µs without. So the long polls stay while about half of the cores are idle. With six servers on 32 cores at 470,000
+IOPS, the short polls saved 8% of the CPU time and raised the median from 0.42 to 0.50 ms.
+
+### Wrong guesses
+
+- **That small batches make a server of 40 expensive.** Halving its sleeps per I/O saved 4% of its CPU time. The loops, with `epoll_wait`, clock reads
+  and context switches, have 19% of its samples, and the second `epoll_wait` of the nested instances about 3%. Neither was changed.
+- **That batched system calls would help the gateway.** Its `send` calls have 32% of its samples, but three fifths of that is the receiving side of
+  loopback TCP, which io_uring runs as well.

@@ -246,3 +246,21 @@ On a busy machine, the load was started five times per variant, alternately, at 
 
 A second thread costs a quiet server a sample every 5 ms, so it now stays only for as long as it has been needed, up to 10 s. The first load after a longer pause still queues.
 In every variant the first 2 ms took 2 to 7 ms; the guests' driver starts its clock before it creates its jobs and threads.
+
+On an Intel machine, the late split was not the cause of a backlog. Three servers on 12 cores started a load of 70% of their peak 120 ms after
+the last, six times per variant. The medians of the p99 of the first 250 ms, in ms:
+
+| Variant | 4 KiB | Mixed sizes |
+|---|---|---|
+| Always two threads | 5.7 | 6.3 |
+| Merged before the load | 3.8 | 9.6 |
+| The same, and a single thread is sampled every 1 ms instead of 5 (dropped) | 6.4 | 9.8 |
+
+## A saturated thread that borrows
+
+A thread ran a sleeping owner's loop during the first 150 µs of each cycle. If the connections and the main loop took less than that, it ran the
+disks' loops in every cycle, and their owner never woke. Polling hid that, because an owner that was woken once stayed awake. Without polling, three servers with
+two threads each kept only one busy, and reached 351,000 IOPS against 414,000, like servers with one thread (344,000). The 150 µs now count from the
+thread's last idle time. With short polls, that raised the peak by 3 to 8% in three series, which is within their noise.
+
+On 12 cores, six servers gain nothing from being held to one thread: 1.05 of the peak at 4 KiB, and 0.95 at mixed sizes with three times the p99.
