@@ -4,28 +4,22 @@
 #include <utility>
 
 #include "base/concurrent.h"
+#include "io/cpu_affinity.h"
 
 namespace kobalt {
-namespace {
 
-/// Each thread has its own connection to every server, so fewer threads send larger batches. The
-/// others become helpers when one is saturated. See journal/polling-and-run-queues.md.
-constexpr std::size_t kMinHomeThreadCount = 3;
-/// Of a larger number of threads, all but these take volumes.
-constexpr std::size_t kMaxSpareThreadCount = 5;
-
-std::size_t count_home_threads(std::size_t thread_count) {
-  return thread_count > kMinHomeThreadCount + kMaxSpareThreadCount
-             ? thread_count - kMaxSpareThreadCount
-             : std::min(thread_count, kMinHomeThreadCount);
+std::size_t count_home_threads(std::size_t thread_count, std::size_t core_count) {
+  constexpr std::size_t kMinHomeThreadCount = 3;
+  constexpr std::size_t kThreadsPerHomeThread = 4;
+  constexpr std::size_t kCoresPerHomeThread = 8;
+  return std::max(std::min(thread_count, kMinHomeThreadCount),
+                  std::min(thread_count / kThreadsPerHomeThread, core_count / kCoresPerHomeThread));
 }
-
-}  // namespace
 
 ExportDispatcher::ExportDispatcher(TaskPoster post_task, std::vector<GatewayWorker> workers)
     : post_task_(std::move(post_task)),
       workers_(std::move(workers)),
-      volume_counts_(count_home_threads(workers_.size())) {}
+      volume_counts_(count_home_threads(workers_.size(), count_allowed_cores())) {}
 
 void ExportDispatcher::run_operation(const ExportKey& key, Operation operation,
                                      Callback<proto::ExportInfo> callback) {

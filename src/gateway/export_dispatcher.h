@@ -19,6 +19,11 @@ struct GatewayWorker {
   TaskPoster post_task;
 };
 
+/// Returns how many of `thread_count` threads take volumes. Each has its own connection to every
+/// server and uses a core under load, so more of them make smaller batches and can displace other
+/// programs. The other threads work only as the helpers of a SpreadPolicy.
+std::size_t count_home_threads(std::size_t thread_count, std::size_t core_count);
+
 /// Assigns each export to one worker, and runs operations there. Every callback runs on the loop of
 /// the dispatcher. The workers must stop before it is destroyed.
 class ExportDispatcher {
