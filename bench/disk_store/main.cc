@@ -7,6 +7,7 @@
 #include <array>
 #include <barrier>
 #include <cmath>
+#include <ctime>
 #include <numeric>
 #include <random>
 #include <thread>
@@ -236,9 +237,15 @@ void run_recovery(const BenchOptions& options) {
     write_chunks(options, driver);
     Random random(disk_index);
     for (std::uint64_t pass = 0; pass < options.pass_count; ++pass) {
+      const std::clock_t start_cpu = std::clock();
       driver.run_requests(options.overwrite_count, options.depth, [&](std::uint64_t) {
-        return StoreRequest{true, random.generate_below(options.chunk_count) * kBlocksPerChunk};
+        return StoreRequest{true, random.generate_below(options.chunk_count) * kBlocksPerChunk +
+                                      random.generate_below(options.chunk_blocks)};
       });
+      if (options.overwrite_count > 0 && options.disk_count == 1) {
+        fmt::print("overwrites: cpu_us_per_write={:.2f}\n",
+                   (std::clock() - start_cpu) * 1e6 / CLOCKS_PER_SEC / options.overwrite_count);
+      }
       driver.crash_store();
       empty_buffer_pool();
       start_barrier.arrive_and_wait();

@@ -81,7 +81,8 @@ IndexEntry read_entry(ByteReader& reader, Version base) {
   return entry;
 }
 
-void write_layer(Writer& writer, const Layer& layer, Version base) {
+/// Like the next function, returns the size of the overlay entries but the first.
+std::size_t write_layer(Writer& writer, const Layer& layer, Version base) {
   writer.write_varint(layer.layer_id);
   write_version(writer, layer.get_highest_version(), base);
   writer.write_varint(layer.data_block_count);
@@ -90,12 +91,16 @@ void write_layer(Writer& writer, const Layer& layer, Version base) {
   if (layer.presence) {
     write_array(writer, *layer.presence);
   }
+  std::size_t excess_bytes = 0;
   for (const IndexEntry& entry : layer.overlay) {
+    const std::size_t offset_bytes = writer.get_offset_bytes();
     write_entry(writer, entry, layer.get_highest_version());
+    excess_bytes += &entry != layer.overlay.data() ? writer.get_offset_bytes() - offset_bytes : 0;
   }
+  return excess_bytes;
 }
 
-void read_layer(ByteReader& reader, Layer& layer, Version base) {
+std::size_t read_layer(ByteReader& reader, Layer& layer, Version base) {
   layer.layer_id = reader.read_bounded_varint<LayerId>();
   const Version version = read_version(reader, base);
   layer.highest_generation = version.generation;
@@ -107,10 +112,15 @@ void read_layer(ByteReader& reader, Layer& layer, Version base) {
     layer.presence = std::make_unique<PresenceMask>(read_array<PresenceMask>(reader));
   }
   layer.overlay.resize(header / 2);
+  std::size_t excess_bytes = 0;
   for (IndexEntry& entry : layer.overlay) {
+    const std::size_t remaining_bytes = reader.get_remaining_bytes();
     entry = read_entry(reader, version);
     layer.unresolved_block_count += entry.is_unresolved * entry.range.block_count;
+    excess_bytes +=
+        &entry != layer.overlay.data() ? remaining_bytes - reader.get_remaining_bytes() : 0;
   }
+  return excess_bytes;
 }
 
 void write_paged_layers(Writer& writer, const PagedLayers& layers, Version base) {
@@ -151,7 +161,7 @@ std::size_t compute_max_packed_bytes(const Chunk& chunk) {
 
 }  // namespace
 
-void pack_chunk(const Chunk& chunk, std::vector<std::byte>& bytes) {
+[[gnu::flatten]] std::size_t pack_chunk(const Chunk& chunk, std::vector<std::byte>& bytes) {
   // Growing the vector for each field would take longer than the encoding.
   const std::size_t start_bytes = bytes.size();
   bytes.resize(start_bytes + compute_max_packed_bytes(chunk));
@@ -165,16 +175,18 @@ void pack_chunk(const Chunk& chunk, std::vector<std::byte>& bytes) {
   write_version(writer, attributes.highest_version, attributes.seal);
   write_array(writer, std::bit_cast<HomeUnits>(attributes.homes));
   writer.write_varint(chunk.layers.size() * 2 + (chunk.paged_layers ? 1 : 0));
+  std::size_t excess_bytes = 0;
   for (const Layer& layer : chunk.layers) {
-    write_layer(writer, layer, attributes.highest_version);
+    excess_bytes += write_layer(writer, layer, attributes.highest_version);
   }
   if (chunk.paged_layers) {
     write_paged_layers(writer, *chunk.paged_layers, attributes.highest_version);
   }
   bytes.resize(start_bytes + writer.get_offset_bytes());
+  return excess_bytes;
 }
 
-Chunk unpack_chunk(const ChunkKey& key, ByteSpan bytes) {
+[[gnu::flatten]] UnpackedChunk unpack_chunk(const ChunkKey& key, ByteSpan bytes) {
   ByteReader reader(bytes);
   Chunk chunk{{key, reader.read_bounded_varint<PartitionId>()}};
   ChunkAttributes& attributes = chunk.attributes;
@@ -187,15 +199,16 @@ Chunk unpack_chunk(const ChunkKey& key, ByteSpan bytes) {
   attributes.homes = std::bit_cast<HomeTable>(read_array<HomeUnits>(reader));
   const std::uint64_t header = reader.read_varint();
   chunk.layers.resize(header / 2);
+  std::size_t excess_bytes = 0;
   for (Layer& layer : chunk.layers) {
-    read_layer(reader, layer, attributes.highest_version);
+    excess_bytes += read_layer(reader, layer, attributes.highest_version);
   }
   if (header % 2 != 0) {
     chunk.paged_layers =
         std::make_unique<PagedLayers>(read_paged_layers(reader, attributes.highest_version));
   }
   KOBALT_CHECK(reader.is_complete());
-  return chunk;
+  return {std::move(chunk), excess_bytes};
 }
 
 }  // namespace kobalt::storage

@@ -103,6 +103,26 @@ TEST_F(ChunkMapTest, PackingChangesNoChunkAndNoOrder) {
   EXPECT_GT(chunks.get_packed_bytes(), 10 * chunks.get_object_bytes());
 }
 
+TEST_F(ChunkMapTest, PackingLowersCountedMemoryOfChunkWithLargeOverlay) {
+  const ChunkKey key{1, 2};
+  Chunk chunk{{key}};
+  Layer& layer = chunk.layers.emplace_back();
+  for (std::uint32_t block = 0; block < 100; ++block) {
+    layer.overlay.push_back(
+        {.sequence = block, .range = make_range(block, block + 1), .kind = EntryKind::kData});
+  }
+  chunks.insert_chunk(std::move(chunk));
+  const std::uint64_t object_bytes = chunks.get_object_bytes();
+  for (int count = 0; count < 2; ++count) {
+    chunks.pack_chunks();
+  }
+  ASSERT_EQ(chunks.get_object_bytes(), 0);
+  EXPECT_LT(chunks.get_packed_bytes(), object_bytes / 2);
+
+  ASSERT_NE(chunks.find_chunk(key), nullptr);
+  EXPECT_EQ(chunks.get_packed_bytes(), 0);
+}
+
 TEST_F(ChunkMapTest, PacksChunkWithOnePageIntoFiftyBytes) {
   constexpr ChunkIndex kChunkCount = 10'000;
   for (ChunkIndex index = 0; index < kChunkCount; ++index) {

@@ -1,6 +1,7 @@
 #include "storage/index/packed_chunk_map.h"
 
 #include "base/byte_codec.h"
+#include "storage/common/memory_prefetch.h"
 #include "storage/index/chunk_codec.h"
 
 namespace kobalt::storage {
@@ -28,6 +29,8 @@ Record take_record(ByteSpan& records) {
 
 /// Returns the suffix of `records` from `key` on.
 ByteSpan skip_records_before(ByteSpan records, const ChunkKey& key) {
+  // Otherwise each record would wait for a cache miss.
+  prefetch_objects(records.first(std::min(records.size(), kMaxGroupBytes)));
   for (ByteSpan rest = records; !rest.empty() && take_record(rest).key < key;) {
     records = rest;
   }
@@ -55,12 +58,12 @@ void PackedChunkMap::insert_chunk(const Chunk& chunk) {
   const ChunkKey& key = chunk.attributes.key;
   chunk_bytes_.clear();
   record_.clear();
-  pack_chunk(chunk, chunk_bytes_);
+  const std::size_t excess_entry_bytes = pack_chunk(chunk, chunk_bytes_);
   ByteWriter writer(record_);
   writer.write_varint(key.volume_id);
   writer.write_varint(key.chunk_index);
   writer.write_sized_bytes(chunk_bytes_);
-  record_bytes_ += record_.size();
+  record_bytes_ += record_.size() - excess_entry_bytes;
 
   const auto entry = groups_.lower_bound(key);
   Group& group = entry != groups_.end() ? entry->second : groups_[kHighestKey];
@@ -95,8 +98,8 @@ std::optional<Chunk> PackedChunkMap::extract_chunk(const ChunkKey& key) {
   if (suffix.empty() || record.key != key) {
     return std::nullopt;
   }
-  std::optional<Chunk> chunk = unpack_chunk(key, record.chunk_bytes);
-  record_bytes_ -= suffix.size() - rest.size();
+  UnpackedChunk unpacked = unpack_chunk(key, record.chunk_bytes);
+  record_bytes_ -= suffix.size() - rest.size() - unpacked.excess_entry_bytes;
   Group& group = entry->second;
   group = concatenate_bytes(remove_suffix(group, suffix), rest);
   if (const auto next = std::next(entry); group.size() < kMinGroupBytes && next != groups_.end()) {
@@ -106,14 +109,14 @@ std::optional<Chunk> PackedChunkMap::extract_chunk(const ChunkKey& key) {
   if (group.empty()) {
     groups_.erase(entry);
   }
-  return chunk;
+  return std::move(unpacked.chunk);
 }
 
 bool PackedChunkMap::visit_chunks(const ChunkKey& first_key, ChunkVisitor visitor) const {
   for (auto entry = groups_.lower_bound(first_key); entry != groups_.end(); ++entry) {
     for (ByteSpan records = skip_records_before(entry->second, first_key); !records.empty();) {
       const Record record = take_record(records);
-      if (!visitor(unpack_chunk(record.key, record.chunk_bytes))) {
+      if (!visitor(unpack_chunk(record.key, record.chunk_bytes).chunk)) {
         return false;
       }
     }

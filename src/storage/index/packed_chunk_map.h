@@ -24,6 +24,7 @@ class PackedChunkMap {
   /// Visits in key order. Returns false if `visitor` did.
   [[nodiscard]] bool visit_chunks(const ChunkKey& first_key, ChunkVisitor visitor) const;
 
+  /// Omits the overlay entries but the first of each layer, which are part of the index cache.
   [[nodiscard]] std::uint64_t get_memory_bytes() const;
 
  private:
