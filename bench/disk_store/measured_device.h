@@ -13,8 +13,6 @@ struct DeviceCounters {
   std::uint64_t write_count = 0;
   std::uint64_t written_bytes = 0;
   std::uint64_t flush_count = 0;
-  /// The time inside the device's calls. On tmpfs that is all of the device's cost.
-  Duration call_time{};
 };
 
 /// Counts the operations of a device.
@@ -30,7 +28,7 @@ class MeasuredDevice final : public BlockDevice {
                    Callback<void> callback) override {
     ++counters.read_count;
     counters.read_bytes += destination.size();
-    time_call([&] { device_.read_blocks(offset_bytes, destination, std::move(callback)); });
+    device_.read_blocks(offset_bytes, destination, std::move(callback));
   }
 
   void write_blocks(std::uint64_t offset_bytes, Buffer data, Callback<void> callback) override {
@@ -40,12 +38,12 @@ class MeasuredDevice final : public BlockDevice {
       loop_.defer_task([callback = std::move(callback)]() mutable { callback({}); });
       return;
     }
-    time_call([&] { device_.write_blocks(offset_bytes, data, std::move(callback)); });
+    device_.write_blocks(offset_bytes, data, std::move(callback));
   }
 
   void flush_writes(Callback<void> callback) override {
     ++counters.flush_count;
-    time_call([&] { device_.flush_writes(std::move(callback)); });
+    device_.flush_writes(std::move(callback));
   }
 
   void discard_blocks(std::uint64_t offset_bytes, std::uint64_t size_bytes,
@@ -59,13 +57,6 @@ class MeasuredDevice final : public BlockDevice {
   absl::AnyInvocable<bool(const Buffer&)> is_dropped;
 
  private:
-  template <typename Function>
-  void time_call(Function function) {
-    const TimePoint start = TimePoint::clock::now();
-    function();
-    counters.call_time += TimePoint::clock::now() - start;
-  }
-
   EventLoop& loop_;
   BlockDevice& device_;
 };

@@ -1,5 +1,7 @@
 #include "store_driver.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <ctime>
 #include <filesystem>
@@ -12,6 +14,8 @@
 namespace kobalt {
 namespace {
 
+/// As many as a server prefetches together.
+constexpr std::size_t kGroupRequests = 12;
 constexpr VolumeId kVolumeId = 1;
 /// About what one of four disks holds in a cluster of 400 servers.
 constexpr PartitionId kPartitionCount = 128;
@@ -43,6 +47,13 @@ std::uint64_t combine_checksums(std::span<const std::uint32_t> checksums) {
                          [](std::uint64_t sum, std::uint32_t checksum) {
                            return checksum != 0 ? sum * kOddFactor + checksum : sum;
                          });
+}
+
+/// On tmpfs, that is all of the device's cost.
+double read_kernel_microseconds() {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  return static_cast<double>(usage.ru_stime.tv_sec * std::micro::den + usage.ru_stime.tv_usec);
 }
 
 }  // namespace
@@ -106,7 +117,7 @@ void StoreDriver::open_store() {
 
 void StoreDriver::print_header() {
   fmt::print("{:28} {:>9} {:>8} {:>8} {:>9} {:>7} {:>9} {:>7} {:>9} {:>7}\n", "per request", "IOPS",
-             "MiB/s", "CPU us", "device us", "reads", "read KiB", "writes", "write KiB", "flushes");
+             "MiB/s", "CPU us", "kernel us", "reads", "read KiB", "writes", "write KiB", "flushes");
 }
 
 void StoreDriver::print_used_space() {
@@ -131,10 +142,22 @@ std::uint64_t StoreDriver::run_requests(
     wait_until_running_below(depth);
     // As in a server, requests arrive inside the loop, where reading the time is free.
     loop_->defer_task([&] {
-      for (; index < request_count && running_count_ < depth; ++index) {
-        const StoreRequest request = get_request(index);
-        block_count += request.block_count;
-        request.is_write ? submit_write(request) : submit_read(request);
+      while (index < request_count && running_count_ < depth) {
+        absl::InlinedVector<StoreRequest, kGroupRequests> requests;
+        absl::InlinedVector<BlockAccess, kGroupRequests> accesses;
+        for (; index < request_count && running_count_ + requests.size() < depth &&
+               requests.size() < kGroupRequests;
+             ++index) {
+          const StoreRequest& request = requests.emplace_back(get_request(index));
+          const ChunkKey key = get_chunk_key(request);
+          accesses.push_back({key.volume_id, key.chunk_index, get_block_range(request).first_block,
+                              request.is_write});
+        }
+        store_->prefetch_index(accesses);
+        for (const StoreRequest& request : requests) {
+          block_count += request.block_count;
+          request.is_write ? submit_write(request) : submit_read(request);
+        }
       }
     });
     loop_->run_once(Duration::zero());
@@ -149,6 +172,7 @@ void StoreDriver::measure_requests(std::string_view name, std::uint64_t request_
   device_->counters = {};
   const TimePoint start_time = TimePoint::clock::now();
   const std::clock_t start_cpu = std::clock();
+  const double start_kernel_microseconds = read_kernel_microseconds();
   const std::uint64_t block_count = run_requests(request_count, depth, get_request);
 
   const double seconds = convert_to_seconds(TimePoint::clock::now() - start_time);
@@ -157,9 +181,10 @@ void StoreDriver::measure_requests(std::string_view name, std::uint64_t request_
   fmt::print("{:28} {:9.0f} {:8.0f} {:8.2f} {:9.2f} {:7.2f} {:9.1f} {:7.2f} {:9.1f} {:7.3f}\n",
              name, count / seconds, block_count / 256.0 / seconds,
              (std::clock() - start_cpu) * 1e6 / CLOCKS_PER_SEC / count,
-             counters.call_time.count() / 1e3 / count, counters.read_count / count,
-             counters.read_bytes / 1024.0 / count, counters.write_count / count,
-             counters.written_bytes / 1024.0 / count, counters.flush_count / count);
+             (read_kernel_microseconds() - start_kernel_microseconds) / count,
+             counters.read_count / count, counters.read_bytes / 1024.0 / count,
+             counters.write_count / count, counters.written_bytes / 1024.0 / count,
+             counters.flush_count / count);
 }
 
 void StoreDriver::submit_write(const StoreRequest& request) {

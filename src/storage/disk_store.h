@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -141,6 +142,10 @@ class DiskStore {
   /// fails with kConflict. Works on a chunk that has no blocks, and on a full disk.
   virtual void seal_chunk(PartitionId partition_id, const ChunkKey& key, Version seal,
                           Digest expected_digest, Callback<void> callback) = 0;
+
+  /// Loads what requests for these blocks will need of the index into the processor's cache, which
+  /// is faster than the dependent misses of one request after the other. It has no other effect.
+  virtual void prefetch_index(std::span<const BlockAccess> /*accesses*/) const {}
 
   /// Returns the seal and, for each block of `range`, the highest version in `layers` (from the
   /// uppermost layer that has it), as of one instant. kWithData verifies the data, and reports a

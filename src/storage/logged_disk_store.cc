@@ -3,6 +3,7 @@
 #include "storage/commit/recovery.h"
 #include "storage/disk_store.h"
 #include "storage/open_store.h"
+#include "storage/operations/index_prefetch.h"
 
 namespace kobalt {
 namespace storage {
@@ -106,6 +107,12 @@ class LoggedDiskStore final : public DiskStore {
                      const IoContext& io, Callback<ChunkFragment> callback) override {
     get_store().get_fragment_reader().read_fragment(key, layers, range, mode, io,
                                                     std::move(callback));
+  }
+
+  void prefetch_index(std::span<const BlockAccess> accesses) const override {
+    if (store_) {
+      storage::prefetch_index(store_->get_context(), accesses);
+    }
   }
 
   void read_layers(const ChunkKey& key, Callback<std::vector<ChunkFragment>> callback) override {

@@ -374,6 +374,9 @@ void StoreWorkload::submit_read(const ChunkKey& key, const LayerSet& layers, Blo
                                 ReadMode mode) {
   ChunkEvent& event =
       start_event(key, {.kind = Kind::kRead, .layers = layers, .range = range, .mode = mode});
+  harness_.get_store().prefetch_index(
+      std::array{BlockAccess{key.volume_id, key.chunk_index, range.first_block, false},
+                 BlockAccess{key.volume_id, key.chunk_index, kBlocksPerChunk, true}});
   harness_.get_store().read_fragment(key, layers, range, mode,
                                      [this, key, &event](Result<ChunkFragment> fragment) {
                                        if (fragment && has_omitted_versions(*fragment)) {

@@ -7,9 +7,14 @@
 #include <vector>
 
 #include "base/slot_table.h"
+#include "server/disk/request_group.h"
+#include "storage/common/memory_prefetch.h"
 
 namespace kobalt {
 namespace {
+
+/// About the size of the arguments and the result of a read or a write.
+constexpr std::size_t kPrefetchedOperationBytes = 256;
 
 class RemoteStore final : public DiskStore {
  public:
@@ -72,15 +77,19 @@ class RemoteStore final : public DiskStore {
     const auto merge = [](DiskStore& store, auto&&... arguments) {
       store.merge_fragment(std::forward<decltype(arguments)>(arguments)...);
     };
-    submit_operation(merge, std::move(callback), partition_id, key, std::move(fragment),
-                     space_policy, io);
+    const std::uint16_t block_index =
+        fragment.extents.empty() ? 0 : fragment.extents.front().range.first_block;
+    add_to_group({key.volume_id, key.chunk_index, block_index, true},
+                 submit_operation(merge, std::move(callback), partition_id, key,
+                                  std::move(fragment), space_policy, io));
   }
   void read_fragment(const ChunkKey& key, const LayerSet& layers, BlockRange range, ReadMode mode,
                      const IoContext& io, Callback<ChunkFragment> callback) override {
     const auto read = [](DiskStore& store, auto&&... arguments) {
       store.read_fragment(std::forward<decltype(arguments)>(arguments)...);
     };
-    submit_operation(read, std::move(callback), key, layers, range, mode, io);
+    add_to_group({key.volume_id, key.chunk_index, range.first_block, false},
+                 submit_operation(read, std::move(callback), key, layers, range, mode, io));
   }
 
   void open_disk(Callback<void> callback) override {
@@ -216,8 +225,15 @@ class RemoteStore final : public DiskStore {
     TypedOperation(RemoteStore& owner, std::size_t index, Start start, Callback<Value> callback)
         : owner_(owner), index_(index), start_(std::move(start)), callback_(std::move(callback)) {}
 
+    RequestGroup& get_group() { return group_; }
+
     /// Runs on the remote loop.
     void start_operation() {
+      if (const std::span<const BlockAccess> accesses = group_.take_accesses();
+          accesses.size() > 1) {
+        prefetch_followers();
+        owner_.store_->prefetch_index(accesses);
+      }
       start_(*owner_.store_, [this](Result<Value> result) {
         result_.emplace(std::move(result));
         log_position_ = owner_.store_->get_log_position();
@@ -226,7 +242,19 @@ class RemoteStore final : public DiskStore {
     }
 
    private:
+    /// The other loop has written them last.
+    [[gnu::always_inline]] void prefetch_followers() const {
+      for (const void* operation : group_.get_operations()) {
+        storage::prefetch_objects(
+            std::span(static_cast<const std::byte*>(operation), kPrefetchedOperationBytes));
+      }
+    }
+
     void finish_operation() {
+      prefetch_followers();
+      if (owner_.open_group_ == &group_) {
+        owner_.open_group_ = nullptr;
+      }
       const std::unique_ptr<Operation> self = owner_.operations_.take_value(index_);
       --owner_.pending_count_;
       owner_.log_position_ = log_position_;
@@ -239,11 +267,18 @@ class RemoteStore final : public DiskStore {
     Callback<Value> callback_;
     LogPosition log_position_ = 0;
     std::optional<Result<Value>> result_;
+    RequestGroup group_;
+  };
+
+  struct SentOperation {
+    const void* address;
+    RequestGroup* group;
   };
 
   /// Calls `method` of the store on the remote loop, with `arguments` and a callback.
   template <typename Method, typename Value, typename... Arguments>
-  void submit_operation(Method method, Callback<Value> callback, Arguments&&... arguments) {
+  SentOperation submit_operation(Method method, Callback<Value> callback,
+                                 Arguments&&... arguments) {
     auto start = [method, ... arguments = std::forward<Arguments>(arguments)](
                      DiskStore& store, Callback<Value> finish) mutable {
       std::invoke(method, store, std::move(arguments)..., std::move(finish));
@@ -252,8 +287,17 @@ class RemoteStore final : public DiskStore {
     auto operation = std::make_unique<TypedOperation<Value, decltype(start)>>(
         *this, index, std::move(start), std::move(callback));
     loop_.send_task([pointer = operation.get()] { pointer->start_operation(); });
+    const SentOperation result{operation.get(), &operation->get_group()};
     operations_[index] = std::move(operation);
     ++pending_count_;
+    return result;
+  }
+
+  void add_to_group(const BlockAccess& access, SentOperation operation) {
+    if (open_group_ == nullptr || !open_group_->add_request(access, operation.address)) {
+      open_group_ = operation.group;
+      open_group_->add_request(access, operation.address);
+    }
   }
 
   template <typename Value>
@@ -283,6 +327,8 @@ class RemoteStore final : public DiskStore {
   std::size_t& pending_count_;
   LogPosition log_position_ = 0;
   SlotTable<std::unique_ptr<Operation>> operations_;
+  /// The group of the last request, unless its operation has ended.
+  RequestGroup* open_group_ = nullptr;
 };
 
 }  // namespace

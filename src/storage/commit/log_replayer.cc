@@ -32,7 +32,8 @@ void LogReplayer::replay_payload(ByteSpan payload) {
       keys.push_back(chunk->update.attributes.key);
     }
   });
-  state_->chunks.prefetch_chunks(keys);
+  std::vector<const Chunk*> chunks(keys.size());
+  state_->chunks.prefetch_chunks(keys, chunks);
 
   const auto replay_record = [this](const LogRecord& record) {
     visit_written_blocks(record, [this](BlockReference block) {

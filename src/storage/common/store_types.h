@@ -151,6 +151,16 @@ enum class SpacePolicy : std::uint8_t {
   kUseWholeReserve,
 };
 
+/// The first block of a request. It has no initializers, so that an array of them costs nothing.
+struct BlockAccess {
+  VolumeId volume_id;
+  ChunkIndex chunk_index;
+  std::uint16_t block_index;
+  bool is_write;
+
+  [[nodiscard]] ChunkKey get_key() const { return {volume_id, chunk_index}; }
+};
+
 /// Whose share of the disk's time a request uses.
 struct IoContext {
   /// Repair, scrub and moves share one queue. Otherwise the request joins that of its volume.

@@ -71,23 +71,24 @@ void ChunkMap::remeasure_last_chunk() {
   object_bytes_ += last_node_->memory_bytes;
 }
 
-void ChunkMap::prefetch_chunks(std::span<const ChunkKey> keys) const {
+void ChunkMap::prefetch_chunks(std::span<const ChunkKey> keys,
+                               std::span<const Chunk*> chunks) const {
   for (const ChunkKey& key : keys) {
     shards_[get_shard_index(key)].prefetch(key);
   }
-  std::vector<const Chunk*> chunks;
-  chunks.reserve(keys.size());
-  for (const ChunkKey& key : keys) {
-    if (const Node* node = find_node(key)) {
-      prefetch_objects(std::span(chunks.emplace_back(&node->chunk), 1));
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const Node* node = find_node(keys[index]);
+    chunks[index] = node != nullptr ? &node->chunk : nullptr;
+    prefetch_objects(std::span(node, node != nullptr ? 1 : 0));
+  }
+  for (const Chunk* chunk : chunks) {
+    if (chunk != nullptr) {
+      prefetch_objects(std::span(chunk->layers));
+      prefetch_objects(std::span(chunk->paged_layers.get(), chunk->paged_layers ? 1 : 0));
     }
   }
   for (const Chunk* chunk : chunks) {
-    prefetch_objects(std::span(chunk->layers));
-    prefetch_objects(std::span(chunk->paged_layers.get(), chunk->paged_layers ? 1 : 0));
-  }
-  for (const Chunk* chunk : chunks) {
-    if (!chunk->layers.empty()) {
+    if (chunk != nullptr && !chunk->layers.empty()) {
       __builtin_prefetch(chunk->layers.back().overlay.data());
     }
   }

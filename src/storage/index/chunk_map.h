@@ -25,8 +25,9 @@ class ChunkMap {
   void remeasure_last_chunk();
 
   /// Loads these chunks into the processor's cache together, which is faster than the dependent
-  /// misses of one lookup after the other.
-  void prefetch_chunks(std::span<const ChunkKey> keys) const;
+  /// misses of one lookup after the other. Sets `chunks`, which has the size of `keys`, to null for
+  /// those that are packed or absent.
+  void prefetch_chunks(std::span<const ChunkKey> keys, std::span<const Chunk*> chunks) const;
 
   /// Both leave packed chunks packed. The first visits in key order.
   void visit_chunks(const ChunkKey& first_key, ChunkVisitor visitor) const;

@@ -29,6 +29,7 @@ class CompactPage {
   /// The entry has at most the page's lowest version, no hash, and the combined check value as its
   /// `checksum`. Its address is not validated.
   [[nodiscard]] IndexEntry get_entry(std::uint32_t block) const;
+  [[gnu::always_inline]] void prefetch_header() const { __builtin_prefetch(bytes_.get()); }
   [[nodiscard]] std::uint32_t get_page_checksum() const;
   [[nodiscard]] std::size_t get_size_bytes() const;
 

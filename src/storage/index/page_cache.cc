@@ -1,8 +1,10 @@
 #include "storage/index/page_cache.h"
 
+#include <bit>
 #include <utility>
 
 #include "base/map_lookup.h"
+#include "base/random.h"
 #include "storage/format/log_record.h"
 
 namespace kobalt::storage {
@@ -11,6 +13,7 @@ namespace {
 /// The entries in the two containers, and the allocator's header.
 constexpr std::uint64_t kOverheadBytes = sizeof(Page) + 56;
 constexpr std::uint64_t kMinRefusedCount = 32;
+constexpr std::uint64_t kBytesPerShard = 2 << 20;
 
 std::uint64_t estimate_memory_bytes(const Page& page) {
   if (const auto* dense_page = std::get_if<DensePage>(&page.content)) {
@@ -54,12 +57,13 @@ std::optional<Page> decode_page(PageKind kind, BlockReference reference, Buffer 
 PageCache::PageCache(const Geometry& geometry, std::uint64_t max_size_bytes)
     : geometry_(geometry),
       max_size_bytes_(max_size_bytes),
+      shards_(std::bit_ceil(max_size_bytes / kBytesPerShard)),
       refused_checksums_(std::max(max_size_bytes / kBlockBytes / 4, kMinRefusedCount)) {}
 
 const Page* PageCache::find_page(BlockReference reference) {
   const BlockAddress address = reference.address;
   const Page* page = nullptr;
-  if (const std::size_t* index = find_value(indexes_, address)) {
+  if (const std::size_t* index = find_value(shards_[get_shard_index(address)], address)) {
     Entry& entry = entries_[*index];
     entry.is_referenced = true;
     page = &entry.page;
@@ -70,9 +74,14 @@ const Page* PageCache::find_page(BlockReference reference) {
   return page != nullptr && page->reference == reference ? page : nullptr;
 }
 
+void PageCache::prefetch_lookup(BlockAddress address) const {
+  shards_[get_shard_index(address)].prefetch(address);
+}
+
 void PageCache::insert_page(const Page& page) {
-  evict_page(page.reference.address);
-  indexes_[BlockAddress{page.reference.address}] = entries_.size();
+  const BlockAddress address = page.reference.address;
+  evict_page(address);
+  shards_[get_shard_index(address)][address] = entries_.size();
   size_bytes_ += estimate_memory_bytes(entries_.emplace_back(Entry{compress_page(page)}).page);
   evict_pages();
 }
@@ -100,7 +109,7 @@ void PageCache::set_durable_commit_id(CommitId commit_id) {
 }
 
 void PageCache::evict_page(BlockAddress address) {
-  const auto node = indexes_.extract(address);
+  const auto node = shards_[get_shard_index(address)].extract(address);
   if (!node) {
     return;
   }
@@ -108,7 +117,8 @@ void PageCache::evict_page(BlockAddress address) {
   size_bytes_ -= estimate_memory_bytes(entry.page);
   if (&entry != &entries_.back()) {
     entry = std::move(entries_.back());
-    indexes_[BlockAddress{entry.page.reference.address}] = node.mapped();
+    const BlockAddress moved_address = entry.page.reference.address;
+    shards_[get_shard_index(moved_address)][moved_address] = node.mapped();
   }
   entries_.pop_back();
 }
@@ -116,6 +126,10 @@ void PageCache::evict_page(BlockAddress address) {
 void PageCache::set_max_size(std::uint64_t size_bytes) {
   max_size_bytes_ = size_bytes;
   evict_pages();
+}
+
+std::size_t PageCache::get_shard_index(BlockAddress address) const {
+  return Random::mix_bits(address) & (shards_.size() - 1);
 }
 
 void PageCache::evict_pages() {

@@ -44,7 +44,11 @@ class PageCache {
 
   /// Returns null on a miss. The result is valid until the cache changes.
   const Page* find_page(BlockReference reference);
-  [[nodiscard]] bool is_cached(BlockAddress address) const { return indexes_.contains(address); }
+  [[nodiscard]] bool is_cached(BlockAddress address) const {
+    return shards_[get_shard_index(address)].contains(address);
+  }
+  /// Starts to load what find_page needs into the processor's cache.
+  void prefetch_lookup(BlockAddress address) const;
 
   /// `page` is a result of decode_page.
   void insert_page(const Page& page);
@@ -68,13 +72,16 @@ class PageCache {
     bool is_referenced = false;
   };
 
+  [[nodiscard]] std::size_t get_shard_index(BlockAddress address) const;
   void evict_pages();
 
   const Geometry& geometry_;
   std::uint64_t max_size_bytes_;
   std::uint64_t size_bytes_ = 0;
   std::deque<Entry> entries_;
-  absl::flat_hash_map<BlockAddress, std::size_t> indexes_;
+  /// The indexes in `entries_`. Rehashing one table of them all would block the event loop. The
+  /// number of shards is a power of two.
+  std::vector<absl::flat_hash_map<BlockAddress, std::size_t>> shards_;
   /// The next candidate for eviction in `entries_`.
   std::size_t clock_index_ = 0;
   /// The check values of the pages that offer_page has refused, direct-mapped.

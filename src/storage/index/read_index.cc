@@ -40,6 +40,19 @@ const CompactPage* ReadIndex::find_page(BlockReference reference) const {
   return page != nullptr && page->get_page_checksum() == reference.checksum ? page : nullptr;
 }
 
+void ReadIndex::prefetch_lookup(BlockAddress address) const {
+  if (size_bytes_ > 0) {
+    shards_[get_shard_index(address)].prefetch(address);
+  }
+}
+
+void ReadIndex::prefetch_page(BlockAddress address) const {
+  if (const CompactPage* page =
+          size_bytes_ > 0 ? find_value(shards_[get_shard_index(address)], address) : nullptr) {
+    page->prefetch_header();
+  }
+}
+
 bool ReadIndex::has_room() {
   const std::uint64_t needed_bytes = size_bytes_ + kTypicalPageBytes;
   if (needed_bytes > granted_bytes_ && granted_bytes_ < max_size_bytes_ &&

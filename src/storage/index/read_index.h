@@ -20,6 +20,9 @@ class ReadIndex {
   [[nodiscard]] bool is_enabled() const { return max_size_bytes_ > 0; }
   /// Returns null on a miss. The result is valid until the index changes.
   [[nodiscard]] const CompactPage* find_page(BlockReference reference) const;
+  /// These start to load into the processor's cache what find_page needs, and then its result.
+  void prefetch_lookup(BlockAddress address) const;
+  void prefetch_page(BlockAddress address) const;
   /// Returns whether the limit leaves room for another page.
   [[nodiscard]] bool has_room();
 

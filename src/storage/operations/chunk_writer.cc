@@ -12,6 +12,9 @@
 namespace kobalt::storage {
 namespace {
 
+/// Further prefetches would wait for the first ones.
+constexpr std::size_t kPrefetchBytes = 512;
+
 std::size_t count_entries_without_page(const Layer* layer, std::span<const IndexEntry> entries) {
   const SlotMask slots = ~(layer != nullptr ? get_slots_with_page(layer->pages) : 0);
   return std::ranges::count_if(entries, [&](const IndexEntry& entry) {
@@ -86,9 +89,8 @@ void ChunkWriter::submit_layers(PartitionId partition_id, const ChunkKey& key,
 void ChunkWriter::merge_fragment(PartitionId partition_id, const ChunkKey& key,
                                  ChunkFragment&& fragment, SpacePolicy space_policy,
                                  const IoContext& io, Callback<void> callback) {
-  // Another core has usually received the data. It arrives here during the index lookup.
-  prefetch_objects(
-      fragment.data.get_span().first(std::min<std::size_t>(fragment.data.size(), kBlockBytes)));
+  // Another core has usually received the data. It starts to arrive here during the index lookup.
+  prefetch_objects(fragment.data.get_span().first(std::min(fragment.data.size(), kPrefetchBytes)));
   const Result<BlockRange> range = validate_fragment(fragment);
   if (!range) {
     context_.pipeline.complete_when_durable(key, {}, forward_error(range), std::move(callback));

@@ -154,6 +154,15 @@ std::optional<BlockRun> SpaceAllocator::find_nearest_run(BlockAddress extent_add
              : std::nullopt;
 }
 
+void SpaceAllocator::prefetch_extent(BlockAddress address) const {
+  for (const BlockAddress block : {address, address + kExtentBlocks - 1}) {
+    const std::uint64_t index = std::min(get_bit(block) / kWordBits, word_count_ - 1);
+    if (const Region& region = regions_[index / kWordsPerRegion]; region.words) {
+      __builtin_prefetch(&(*region.words)[index % kWordsPerRegion]);
+    }
+  }
+}
+
 std::optional<BlockRun> SpaceAllocator::find_free_extent(std::uint64_t block_count) {
   const std::uint64_t max_step_count = std::clamp(block_count * kExtentSearchStepsPerBlock,
                                                   kMinExtentSearchSteps, kMaxExtentSearchSteps);

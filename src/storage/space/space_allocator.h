@@ -58,6 +58,8 @@ class SpaceAllocator {
   /// of two equally near ones. Both runs lie in the extent at `extent_address`.
   [[nodiscard]] std::optional<BlockRun> find_nearest_run(BlockAddress extent_address,
                                                          BlockRun target) const;
+  /// Starts to load the bits of an extent into the processor's cache.
+  void prefetch_extent(BlockAddress address) const;
   /// Returns a free extent that follows the one returned before, if a search finds one. Its length
   /// is proportional to `block_count`, the size of the write that waits for it.
   std::optional<BlockRun> find_free_extent(std::uint64_t block_count = kExtentBlocks);
