@@ -4,7 +4,6 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
-#include <charconv>
 #include <chrono>
 #include <set>
 
@@ -267,36 +266,26 @@ std::string get_later_pack_prefix(BackupId id) {
   return fmt::format("{}{:016x}", get_pack_prefix(id.family), id.sequence + 1);
 }
 
-/// Returns the templates that have pins but no begin record, which a lost record causes. It
-/// examines the backups of `listing` and the writers of `pack_keys`.
+/// Returns the family's templates that have pins but no begin record in `listing`, which a lost
+/// record causes.
 Result<std::set<BackupId>> find_pinned_templates(const Repository& repository, std::uint64_t family,
-                                                 const BackupListing& listing,
-                                                 const std::vector<std::string>& pack_keys) {
-  std::set<BackupId> ids;
-  for (const std::string& key : pack_keys) {
-    BackupId id{family, 0};
-    std::from_chars(key.data() + get_pack_prefix(family).size(), key.data() + key.size(),
-                    id.sequence, 16);
-    ids.insert(id);
-  }
-  for (const auto& [id, records] : listing) {
-    if (records.has_begin) {
-      ids.erase(id);
-    } else {
-      ids.insert(id);
+                                                 const BackupListing& listing) {
+  const auto select_templates = [&](const std::vector<std::string>& pin_keys) {
+    std::set<BackupId> pinned_ids;
+    for (const std::string& key : pin_keys) {
+      const std::string path(absl::StripPrefix(key, kPinPrefix));
+      const Result<BackupId> id = BackupId::parse_text(path.substr(0, path.find('/')));
+      // The writer of a partial pin has yet to check the template's begin record.
+      if (id && !key.ends_with(".partial") &&
+          !(listing.contains(*id) && listing.at(*id).has_begin)) {
+        pinned_ids.insert(*id);
+      }
     }
-  }
-  std::set<BackupId> pinned_ids;
-  for (const BackupId id : ids) {
-    const Result<bool> is_pinned = has_pins(repository, id);
-    if (!is_pinned) {
-      return forward_error(is_pinned);
-    }
-    if (*is_pinned) {
-      pinned_ids.insert(id);
-    }
-  }
-  return pinned_ids;
+    return pinned_ids;
+  };
+  return repository.get_store()
+      .list_keys(fmt::format("{}{:016x}-", kPinPrefix, family), ObjectStore::kAllKeys)
+      .map(select_templates);
 }
 
 Result<bool> collect_once(const Repository& repository, std::uint64_t family) {
@@ -330,7 +319,7 @@ Result<bool> collect_once(const Repository& repository, std::uint64_t family) {
            live_packs.contains(absl::StripSuffix(key, kSuspectSuffix));
   });
   const Result<std::set<BackupId>> pinned_ids =
-      result.and_then([&] { return find_pinned_templates(repository, family, *listing, *packs); });
+      result.and_then([&] { return find_pinned_templates(repository, family, *listing); });
   if (!pinned_ids) {
     return forward_error(pinned_ids);
   }

@@ -241,8 +241,10 @@ class DirectoryStore final : public ObjectStore {
         });
   }
 
+  /// `directory` corresponds to the part of `prefix` up to its last slash.
   Result<void> append_keys(const OpenDirectory& directory, const std::string& prefix,
                            std::size_t max_count, std::vector<std::string>& keys) const {
+    const std::string directory_prefix = prefix.substr(0, prefix.rfind('/') + 1);
     Result<void> result =
         check_cancellation_().and_then([&] { return acquire_lock(directory, LOCK_SH); });
     const auto close_stream = [](DIR* stream) { ::closedir(stream); };
@@ -260,7 +262,8 @@ class DirectoryStore final : public ObjectStore {
                                               "cannot list " + directory.path.string());
       }
       const std::string name = entry->d_name;
-      if (name == "." || name == "..") {
+      const std::string key = directory_prefix + name;
+      if (name == "." || name == ".." || !key.starts_with(prefix)) {
         continue;
       }
       struct stat attributes{};
@@ -271,10 +274,10 @@ class DirectoryStore final : public ObjectStore {
         result = entry->d_type == DT_UNKNOWN ? ignore_absence(failure.error()) : failure;
       } else if (S_ISDIR(attributes.st_mode)) {
         result = open_directory(&directory, name).and_then([&](const OpenDirectory& child) {
-          return append_keys(child, prefix + name + "/", max_count, keys);
+          return append_keys(child, key + "/", max_count, keys);
         });
       } else {
-        keys.push_back(prefix + name);
+        keys.push_back(key);
       }
     }
     return result;

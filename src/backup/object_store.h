@@ -35,9 +35,9 @@ class ObjectStore {
                                          std::optional<ByteRange> range) = 0;
   /// Succeeds if the object does not exist.
   virtual Result<void> delete_object(const std::string& key) = 0;
-  /// Returns the ascending keys below `prefix`, which ends with a slash. If it misses an object
-  /// that is deleted meanwhile, it includes each greater key of the same directory that was created
-  /// before that deletion and still exists.
+  /// Returns the ascending keys that start with `prefix`. If it misses an object that is deleted
+  /// meanwhile, it includes each greater key of the same directory that was created before that
+  /// deletion and still exists.
   virtual Result<std::vector<std::string>> list_keys(const std::string& prefix,
                                                      std::size_t max_count) = 0;
 

@@ -1,5 +1,7 @@
 """A backup never builds on what its target has lost, and a damaged one is not listed."""
 
+import shutil
+
 import pytest
 from backup_support import (
     SMALL_CLUSTER,
@@ -154,6 +156,24 @@ def test_collection_keeps_a_pinned_template_that_has_lost_records(target, patter
 
     for backup_id in backup_ids:
         target.check_restore(backup_id, image.contents)
+
+
+def test_collection_keeps_a_pinned_template_without_packs_or_records(target):
+    """DATA-382. The template of a snapshot that has a backup writes no pack of its own."""
+    image = ModelVolume.create_random(target.cluster, "image", MIB)
+    target.cluster.run_kobalt("snapshot", "create", "image@v1")
+    family = target.create_backup("image@v1")["id"].split("-")[0]
+    target.cluster.run_kobalt("volume", "clone", "image@v1", "vm")
+    backup_id = target.create_backup("vm")["id"]
+    shutil.rmtree(target.path / "backups" / family)
+    image_ids = [target.create_backup("image")["id"] for _ in range(2)]
+
+    target.run_command("delete", image_ids[0])
+
+    target.check_restore(backup_id, image.contents)
+    for deleted_id in (backup_id, image_ids[1]):
+        target.run_command("delete", deleted_id)
+    assert list(target.path.glob("packs/*/*")) == []
 
 
 def test_deletion_refuses_a_pinned_template_with_a_damaged_manifest(target):
