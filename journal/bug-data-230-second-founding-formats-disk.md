@@ -5,5 +5,5 @@
 - **Fix.** A server that the monitors have never registered formats nothing and does not register, while one of its failed disks has served or has lost its record.
 - **Wrong at first.** Each probe cleared the mark of a lost record until it had salvaged the store again, and a registration in that moment formatted the disk after 12 s.
 - **Cost.** A new server whose disk is damaged between its format and its first registration waits for `disk erase --cluster-is-gone`.
-- **Open as DATA-351,** with an expected failure in `test_used_device_bugs.py`. Such a disk that is first attached after its server has registered with the second cluster. A fix needs the monitors' list of removed disks in the registration, and a rule for the ids that an outdated recovery has lost; it was not tried.
+- **Left open** was a disk that is attached later: [DATA-351](bug-data-351-late-disk-after-second-founding.md).
 - **Test.** `test_disk_without_a_record_is_kept_after_a_second_founding`.

@@ -3,8 +3,14 @@
 #include <absl/algorithm/container.h>
 
 #include "base/mutation.h"
+#include "protocol/messages/disk_methods.h"
 
 namespace kobalt {
+namespace {
+
+constexpr Duration kListingTimeout = std::chrono::seconds(1);
+
+}  // namespace
 
 DiskController::DiskController(const ReplicaContext& context, Components components)
     : context_(context),
@@ -62,6 +68,24 @@ void DiskController::apply_orders(const proto::DiskOrders& orders) {
                             std::ranges::any_of(context_.view.get_map().rows, is_short);
   components_.disks.release_disks(
       {orders.released_disk_ids().begin(), orders.released_disk_ids().end()}, is_refilling);
+  if (components_.disks.has_unknown_disk() && !std::exchange(is_fetching_removed_disks_, true)) {
+    fetch_removed_disks([this] { is_fetching_removed_disks_ = false; });
+  }
+}
+
+void DiskController::fetch_removed_disks(Task done) {
+  proto::ListDisksRequest request;
+  request.set_server_id(context_.options.server_id);
+  request.set_lists_removed_disks(true);
+  components_.monitors.call_method(
+      kListDisks, request, kListingTimeout,
+      context_.lifetime.guard(
+          [this, done = std::move(done)](const Result<proto::ListDisksReply>& reply) mutable {
+            if (reply) {
+              components_.disks.learn_removed_disks(reply->removed_disk_ids());
+            }
+            done();
+          }));
 }
 
 void DiskController::add_disk(const proto::AddDiskRequest& request, Responder responder) {
@@ -69,10 +93,12 @@ void DiskController::add_disk(const proto::AddDiskRequest& request, Responder re
     responder.send_error({ErrorCode::kUnavailable, "another server answers at its address"});
     return;
   }
-  components_.disks.add_disk(
-      request.path(), [responder = std::move(responder)](const Result<void>& result) mutable {
-        responder.send_result(result.map([] { return proto::Empty(); }));
-      });
+  fetch_removed_disks([this, path = request.path(), responder = std::move(responder)]() mutable {
+    components_.disks.add_disk(
+        path, [responder = std::move(responder)](const Result<void>& result) mutable {
+          responder.send_result(result.map([] { return proto::Empty(); }));
+        });
+  });
 }
 
 void DiskController::apply_directives(const proto::DiskOrders& orders) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "protocol/rpc/monitor_channel.h"
 #include "protocol/rpc/responder.h"
 #include "server/disk/disk_set.h"
 #include "server/disk_balancer.h"
@@ -15,6 +16,7 @@ class DiskController {
  public:
   struct Components {
     DiskSet& disks;
+    MonitorChannel& monitors;
     RepairScheduler& scheduler;
     GarbageCollector& garbage_collector;
     /// See HeartbeatSender::expedite_heartbeat.
@@ -34,6 +36,8 @@ class DiskController {
  private:
   /// Returns a value that changes whenever the assignment must follow.
   [[nodiscard]] std::vector<int> summarize_disks() const;
+  /// Passes the monitors' list of removed disks to the DiskSet. `done` also runs after an error.
+  void fetch_removed_disks(Task done);
   void apply_directives(const proto::DiskOrders& orders);
   void follow_salvage_order(const proto::SalvageOrder& order);
   void begin_salvage_merge();
@@ -45,6 +49,7 @@ class DiskController {
   std::vector<int> followed_disks_;
   /// The disks whose path this process has removed.
   absl::btree_set<std::uint64_t> removed_disk_ids_;
+  bool is_fetching_removed_disks_ = false;
 
   proto::SalvageOrder salvage_order_;
   std::vector<PartitionId> salvaged_partitions_;

@@ -295,6 +295,9 @@ void Registrar::handle_reply(const proto::RegisterServerReply& reply) {
         stored.set_incarnation(request_.incarnation());
         *stored.mutable_disks() = request_.disks();
       }
+      if (view_.get_version() >= ClusterVersion::kVersion4) {
+        disk->get_record().set_founding_id(view_.get_founding_id().value_or(0));
+      }
       if (was_stopped_cleanly) {
         drop_stopped_incarnations(disk->get_record(), request_.incarnation() - 1);
       }

@@ -42,7 +42,7 @@ ReplicaHost::ReplicaHost(const Environment& environment, const RegisteredIncarna
       services_(context_, environment.rpc, rpc_server_),
       garbage_collector_(context_),
       disk_controller_(
-          context_, {disks_, services_.get_scheduler(), garbage_collector_,
+          context_, {disks_, environment.monitors, services_.get_scheduler(), garbage_collector_,
                      [this](Task done) { heartbeat_sender_.expedite_heartbeat(std::move(done)); }}),
       heartbeat_sender_(
           context_,

@@ -166,6 +166,11 @@ def test_volume_of_a_wiped_etcd_reaches_no_recovered_volume(
             read_range(handle, 0, BLOCK_BYTES)
     cluster.try_start_processes("gateway-1", *blank_names, "--timeout=2s")
     assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == NEW_BLOCK
+    # The disks of the second cluster are used again without an erasure.
+    wait_until(
+        lambda: [disk["state"] for disk in cluster.query_json("disk", "list")].count("up") == 7,
+        "every server has a disk",
+    )
 
 
 def test_concurrent_first_volumes_get_consecutive_ids(start_cluster, monkeypatch):

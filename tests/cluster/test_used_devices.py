@@ -68,6 +68,34 @@ def test_disk_without_a_record_is_kept_after_a_second_founding(start_cluster):
     assert is_unchanged
 
 
+@pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged", "intact"])
+def test_disk_that_appears_after_a_second_founding_is_kept(start_cluster, is_damaged):
+    """DATA-351."""
+    cluster = start_cluster(**OPTIONS)
+    create_marked_volume(cluster)
+    path = cluster.directory / "unplugged"
+    path.hardlink_to(*cluster.get_disk_paths("server-1"))
+    found_second_cluster(cluster, *cluster.get_names("server"))
+    cluster.wait_until_healthy()
+    if is_damaged:
+        flip_bits([path], lambda offset, block: offset >= DATA_AREA_OFFSET_BYTES and any(block))
+    expected_data = path.read_bytes()[DATA_AREA_OFFSET_BYTES:]
+    assert "no record of it" in cluster.run_refused("disk", "add", path, "--server", 1)
+    if is_damaged:
+        # The disk appears at a path that the server already lists, in place of a blank one.
+        listed_path = create_blank_disk(cluster.directory / "listed", 64 * MIB)
+        cluster.run_kobalt("disk", "add", listed_path, "--server", 1)
+        cluster.stop_processes("server-1")
+        listed_path.unlink()
+        listed_path.hardlink_to(path)
+        cluster.start_processes("server-1")
+        wait_until(
+            lambda: "no record of it" in cluster.run_kobalt("disk", "list").stdout, "a refusal"
+        )
+    is_unchanged = path.read_bytes()[DATA_AREA_OFFSET_BYTES:] == expected_data
+    assert is_unchanged
+
+
 @pytest.mark.parametrize("marked_bytes", [BLOCK_BYTES, 40 * MIB], ids=["discarded", "erased"])
 def test_added_device_loses_its_earlier_plaintext(start_cluster, marked_bytes):
     """SEC-34."""

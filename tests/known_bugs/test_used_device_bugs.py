@@ -1,12 +1,10 @@
 """Contents of a device that the server does not notice."""
 
 from dev_cluster import BLOCK_BYTES, MIB, wait_until
-from disk_faults import flip_bits
 from disk_steps import create_blank_disk, list_disks, wait_for_disk_state
-from encryption_steps import MARKER, create_marked_volume
+from encryption_steps import MARKER
 from known_bug import check_symptom_absent, mark_known_bug
-from test_recovery_with_blank_server import found_second_cluster
-from test_used_devices import DATA_AREA_OFFSET_BYTES, OPTIONS, create_file_system
+from test_used_devices import OPTIONS, create_file_system
 
 
 @mark_known_bug("DATA-350")
@@ -19,20 +17,6 @@ def test_file_system_at_an_unsearched_offset_is_refused(start_cluster):
     cluster.try_start_processes("server-3", "--timeout=1s")
     wait_until(lambda: list_disks(cluster)[path]["state"] in ("up", "offline"), "a report")
     check_symptom_absent(path.read_bytes() == expected_contents, "the disk was written")
-
-
-@mark_known_bug("DATA-351")
-def test_damaged_disk_that_appears_after_a_second_founding_is_kept(start_cluster):
-    cluster = start_cluster(**OPTIONS)
-    create_marked_volume(cluster)
-    path = cluster.directory / "unplugged"
-    path.hardlink_to(*cluster.get_disk_paths("server-1"))
-    found_second_cluster(cluster, *cluster.get_names("server"))
-    cluster.wait_until_healthy()
-    flip_bits([path], lambda offset, block: offset >= DATA_AREA_OFFSET_BYTES and any(block))
-    expected_contents = path.read_bytes()
-    cluster.run_kobalt("disk", "add", path, "--server", 1, check=False)
-    check_symptom_absent(path.read_bytes() == expected_contents, "the disk was formatted")
 
 
 @mark_known_bug("SEC-56")

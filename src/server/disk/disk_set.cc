@@ -16,6 +16,9 @@ namespace kobalt {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
+constexpr const char* kUnknownDiskMessage =
+    "it may have served, and the monitors have no record of it; was etcd wiped or restored from a "
+    "backup? If no cluster needs the disk, run `kobalt disk erase --cluster-is-gone`";
 
 Error make_rollback_error() {
   return {ErrorCode::kCorrupted, "it has lost writes that it had confirmed"};
@@ -154,12 +157,53 @@ bool DiskSet::is_retired(std::uint64_t disk_id) const {
          (has_registration_ && keys_.is_erased(disk_id) && find_registered(disk_id) == nullptr);
 }
 
+bool DiskSet::is_unknown(const Disk& disk) const {
+  const std::uint64_t disk_id = disk.get_disk_id();
+  if (!disk.may_have_served() || find_registered(disk_id) != nullptr ||
+      known_disk_ids_.contains(disk_id) || is_retired(disk_id)) {
+    return false;
+  }
+  // An interrupted erasure leaves this state on a disk that was never registered.
+  if (disk.needs_erasure() && disk.get_record().incarnations().empty()) {
+    return false;
+  }
+  // A cluster of release 0.2.0 has founding_id=0, and no record of its earlier removals. The disks
+  // of a later founding are given up by the recovery of this one.
+  const std::optional<std::uint64_t> founding_id = view_.get_founding_id();
+  return !founding_id || disk.get_record().founding_id() < *founding_id;
+}
+
+bool DiskSet::is_confirmed_unknown(const Disk& disk) const {
+  return has_removed_disk_list_ && is_unknown(disk);
+}
+
+Result<void> DiskSet::check_addable(const Disk& disk) const {
+  const bool is_unusable =
+      disk.get_status() != DiskStatus::kOpen && disk.get_formattable_bytes() == 0;
+  if (is_unusable || is_confirmed_unknown(disk)) {
+    return make_error(ErrorCode::kFailedPrecondition, "disk {} is refused: {}", disk.get_path(),
+                      is_unusable ? disk.get_error().message : kUnknownDiskMessage);
+  }
+  return {};
+}
+
+bool DiskSet::has_unknown_disk() const {
+  return std::ranges::any_of(
+      disks_, [this](const Disk* disk) { return is_listed(*disk) && is_unknown(*disk); });
+}
+
+void DiskSet::learn_removed_disks(const google::protobuf::RepeatedField<std::uint64_t>& disk_ids) {
+  known_disk_ids_.insert(disk_ids.begin(), disk_ids.end());
+  has_removed_disk_list_ = true;
+  context_.handle_change();
+}
+
 bool DiskSet::may_format(const Disk& disk) const {
   return !disk.needs_erasure() && may_overwrite(disk);
 }
 
 bool DiskSet::may_overwrite(const Disk& disk) const {
-  if (disk.get_formattable_bytes() == 0 || !is_listed(disk)) {
+  if (disk.get_formattable_bytes() == 0 || !is_listed(disk) || is_unknown(disk)) {
     return false;
   }
   if (is_needed(disk.get_disk_id())) {
@@ -193,8 +237,8 @@ bool DiskSet::can_refill() const {
   for (const Disk* disk : disks_) {
     const std::uint64_t capacity_bytes =
         disk->is_serving() ? disk->build_state().capacity_bytes() : disk->get_formattable_bytes();
-    space.capacity_bytes +=
-        is_listed(*disk) && !(disk->is_serving() && disk->is_draining()) ? capacity_bytes : 0;
+    const bool is_excluded = disk->is_serving() ? disk->is_draining() : is_confirmed_unknown(*disk);
+    space.capacity_bytes += is_listed(*disk) && !is_excluded ? capacity_bytes : 0;
   }
   std::uint64_t registered_capacity_bytes = 0;
   for (const proto::DiskState& state : registration_.disks()) {
@@ -237,6 +281,9 @@ proto::DiskHeartbeat DiskSet::build_heartbeat() const {
   }
   for (const Disk* disk : unregistered) {
     proto::DiskReport& report = *heartbeat.add_disks() = disk->build_report();
+    if (is_confirmed_unknown(*disk)) {
+      report.set_error(kUnknownDiskMessage);
+    }
     if (report.disk_id() == 0) {
       report.set_disk_id(compute_content_hash(to_byte_span(disk->get_path())) +
                          context_.options.server_id);
@@ -426,9 +473,8 @@ void DiskSet::add_disk(const std::string& path, Callback<void> callback) {
   }
   Disk& disk = find_or_add_disk(path);
   disk.open_disk(OpenMode::kProbe, [this, &disk, callback = std::move(callback)]() mutable {
-    if (disk.get_status() != DiskStatus::kOpen && disk.get_formattable_bytes() == 0) {
-      callback(make_error(ErrorCode::kFailedPrecondition, "disk {} is refused: {}", disk.get_path(),
-                          disk.get_error().message));
+    if (const Result<void> validity = check_addable(disk); !validity) {
+      callback(validity);
       disk.release_device();
       return;
     }
@@ -543,6 +589,9 @@ void DiskSet::adopt_later_registration(const Disk& disk) {
 
 void DiskSet::set_registration(proto::Registration registration) {
   registration_ = std::move(registration);
+  for (const proto::DiskState& state : registration_.disks()) {
+    known_disk_ids_.insert(state.disk_id());
+  }
   keys_.learn_recovery_key(registration_.recovery_public_key());
   for (const Disk* disk : select_open_disks(disks_)) {
     adopt_later_registration(*disk);
@@ -602,6 +651,9 @@ void DiskSet::prepare_disks(Task done) {
   };
   run_on_disks(unneeded, format_disk, [this, unneeded, done = std::move(done)]() mutable {
     for (Disk* disk : select_open_disks(unneeded)) {
+      if (disk->get_record().incarnations().empty()) {
+        known_disk_ids_.insert(disk->get_disk_id());
+      }
       if (const auto defect = defects_.extract(disk->get_index())) {
         disk->get_record().set_defect("it failed before: " + defect.mapped());
       }
@@ -655,6 +707,7 @@ void DiskSet::finish_registration(const proto::RegisterServerRequest& request) {
   registration_.clear_recovered_incarnation();
   registration_.set_incarnation(request.incarnation());
   for (const proto::DiskState& state : registration_.disks()) {
+    known_disk_ids_.insert(state.disk_id());
     if (keys_.is_enabled() &&
         std::ranges::count(request.disks(), state.disk_id(), &proto::DiskState::disk_id) == 0) {
       registration_.add_retired_disk_ids(state.disk_id());

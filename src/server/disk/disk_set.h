@@ -73,6 +73,11 @@ class DiskSet {
   /// Returns a failed disk that may have served although the monitors have never registered this
   /// server, or null. Such monitors have lost their state, and cannot say whether it is needed.
   [[nodiscard]] const Disk* find_forgotten_disk() const;
+  /// Whether a failed disk may have served an earlier founding of the cluster: neither its record
+  /// nor the monitors show that it belongs to this one. Such a disk is not formatted.
+  [[nodiscard]] bool has_unknown_disk() const;
+  /// Takes ListDisksReply.removed_disk_ids.
+  void learn_removed_disks(const google::protobuf::RepeatedField<std::uint64_t>& disk_ids);
   /// Starts to use the blank device at `path`.
   void add_disk(const std::string& path, Callback<void> callback);
 
@@ -128,6 +133,11 @@ class DiskSet {
   [[nodiscard]] bool is_configured(const Disk& disk) const;
   [[nodiscard]] bool is_listed(const Disk& disk) const;
   [[nodiscard]] bool is_retired(std::uint64_t disk_id) const;
+  /// See has_unknown_disk.
+  [[nodiscard]] bool is_unknown(const Disk& disk) const;
+  /// The same, but false until the monitors have listed the removed disks.
+  [[nodiscard]] bool is_confirmed_unknown(const Disk& disk) const;
+  [[nodiscard]] Result<void> check_addable(const Disk& disk) const;
   /// Whether the disk's contents are no longer needed, and it can be used again.
   [[nodiscard]] bool may_overwrite(const Disk& disk) const;
   /// Starts the one attempt to erase the disk's key slots. Returns whether it is still running.
@@ -150,6 +160,9 @@ class DiskSet {
   /// A registration of this process has taken effect.
   bool is_registered_ = false;
   absl::btree_set<std::uint64_t> released_disk_ids_;
+  /// The disks that were registered with this founding, or that this process has formatted.
+  absl::btree_set<std::uint64_t> known_disk_ids_;
+  bool has_removed_disk_list_ = false;
   absl::btree_set<std::uint64_t> given_up_disk_ids_;
   absl::btree_set<std::uint64_t> condemned_disk_ids_;
   /// By disk id, whether the attempt to erase its key slots has ended.
