@@ -22,12 +22,17 @@ A gateway that restarts, and the standby of a migration, still take over without
 **First attempt.** It checked the fence only for a volume without a holder. An independent test, run by a model, then failed an `attach --force`,
 which had made its gateway the holder. That gateway resumed the export as after a restart, so a plain attach there, or `attach --migrate` elsewhere,
 succeeded while the old holder wrote. Both now wait for the fence while no attach command has succeeded for the holder's export
-(`test_attach_after_a_failed_forced_attach_waits_for_a_fenced_quorum`). The gateway still resumes that export, because a detach needs it,
-so a client that ignores the failure and takes the address from `volume info` is served before the fence is complete.
+(`test_attach_after_a_failed_forced_attach_waits_for_a_fenced_quorum`).
+
+**The resumed export.** The gateway still served a client that ignored the failure and took the address from `volume info`. Now the leader also refuses
+that gateway's own attachment until the fence is complete, so the client's requests wait (`test_export_of_a_failed_forced_attach_serves_only_with_a_fenced_quorum`).
+A detach needs an attachment, so a gateway that has closed the export gets one. Hiding the address would not have stopped a client that has it.
+The refusal is `kFailedPrecondition`: a request that is repeated until its timeout would delay a detach. The new test of that detach also showed that the
+documented `detach --force --machine-is-off` had failed, because the resumed attachment renewed its lease.
 
 `--machine-is-off` also ended the wait for any gateway's name. It now needs the last holder's (`test_machine_is_off_must_name_the_last_holder`).
 The catalog does not store the holder that a forced attach has replaced, so after a failed one that is the new gateway's name.
 
 **A new leader.** A third independent test restarted the leader after a failed forced detach, and the next attach succeeded beside the old holder. A new leader credits every
 server with the revision of its election. The check now counts a server that this leader has not heard from as unfenced
-(`test_attach_waits_for_a_fenced_quorum_under_a_new_leader`). `has_unfenced_server`, which guards a pending snapshot after a takeover, still gives that credit; that is untested.
+(`test_attach_waits_for_a_fenced_quorum_under_a_new_leader`). Two other checks still gave that credit: [DATA-400](bug-data-400-new-leader-trusts-silent-servers.md).

@@ -52,11 +52,7 @@ Result<void> check_takeover_fence(Leader& leader, const proto::VolumeRecord& vol
   }
   const std::uint64_t revision = get_takeover_revision(volume);
   return check_fence(leader.get_state().get_map(), volume, [&](ServerId server_id) {
-    // Until it hears from a server, a new leader credits it with the revision of its election.
-    const ServerView& view = leader.get_tracker().get_view(server_id);
-    const bool is_unheard = view.contact_time == Duration::zero() && !view.is_stopped;
-    return (is_unheard && revision != 0) ||
-           leader.get_distributor().is_unfenced(server_id, revision);
+    return leader.get_distributor().is_unfenced(server_id, revision);
   });
 }
 
@@ -67,10 +63,30 @@ bool has_unclaimed_holder(const proto::VolumeRecord& volume) {
   return record != nullptr && record->is_unclaimed() && volume.standby().empty();
 }
 
+/// Refuses the attachment with which a gateway would serve an export that no command has claimed.
+/// A gateway that has closed the export needs one only to detach.
+Result<void> check_resumption_fenced(Leader& leader, const ChangeDraft& draft,
+                                     const proto::AttachVolumeRequest& request) {
+  const proto::VolumeRecord* volume = draft.find_volume(request.volume_id());
+  if (volume == nullptr || volume->holder() != request.holder() || !has_unclaimed_holder(*volume) ||
+      find_export_session(*volume, request.holder())->phase() == proto::PHASE_CLOSED ||
+      is_repetition(volume->attach_token(), request.request_token())) {
+    return {};
+  }
+  // The gateway asks again after its next watch. With kUnavailable, the request would be repeated
+  // until its timeout, and delay a detach or a stop.
+  return check_takeover_fence(leader, *volume).map_error([](const Error& error) {
+    return Error{ErrorCode::kFailedPrecondition, error.message};
+  });
+}
+
 }  // namespace
 
 Result<void> check_fence_possible(Leader& leader, const ChangeDraft& draft,
                                   const proto::AttachVolumeRequest& request) {
+  if (request.mode() == proto::ATTACH_HANDOVER) {
+    return check_resumption_fenced(leader, draft, request);
+  }
   const bool is_forced = request.mode() == proto::ATTACH_FORCE;
   if ((!is_forced && request.mode() != proto::ATTACH_EXCLUSIVE) ||
       is_snapshot_name(request.name()) || request.snapshot_id() != 0 ||

@@ -12,7 +12,8 @@ namespace kobalt {
 // kUnavailable, so that the sender repeats its request.
 
 /// Refuses an attach before it changes anything: a forced one if servers that are down prevent the
-/// fence, and a plain one if the fence of an earlier holder is incomplete.
+/// fence, and a plain one if the fence of an earlier holder is incomplete. In that case it also
+/// refuses, with kFailedPrecondition, the gateway that a failed attach has made the holder.
 Result<void> check_fence_possible(Leader& leader, const ChangeDraft& draft,
                                   const proto::AttachVolumeRequest& request);
 

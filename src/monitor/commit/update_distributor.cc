@@ -118,7 +118,13 @@ std::uint64_t UpdateDistributor::get_known_revision(ServerId server_id) const {
 }
 
 bool UpdateDistributor::is_unfenced(ServerId server_id, std::uint64_t revision) const {
-  return !tracker_.get_view(server_id).is_stopped && get_known_revision(server_id) < revision;
+  const ServerView& view = tracker_.get_view(server_id);
+  const std::uint64_t* confirmed = find_value(confirmed_revisions_, server_id);
+  // Until it hears from a server, a new leader's view has the revision of the election.
+  const std::uint64_t reported_revision =
+      view.contact_time == Duration::zero() ? 0 : view.heartbeat.generation_revision();
+  return !view.is_stopped &&
+         std::max(reported_revision, confirmed == nullptr ? 0 : *confirmed) < revision;
 }
 
 bool UpdateDistributor::has_unfenced_server(std::uint64_t revision) const {
