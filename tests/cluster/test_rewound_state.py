@@ -132,6 +132,8 @@ def test_deleted_snapshot_of_an_accepted_clone_does_not_return(start_cluster):
     cluster = start_cluster(**SETTINGS)
     replica_names = lose_deletion_of_origin_snapshot(cluster)
     cluster.run_kobalt("volume", "accept", "--all")
+    # After any command the clone may have new data, so it keeps its origin.
+    cluster.run_kobalt("volume", "resize", "clone", "--size=2M")
     cluster.try_start_processes(*replica_names, "--timeout=2s")
     wait_until(
         lambda: "first" not in list_names(cluster, "snapshot", "list", "origin"),
@@ -143,6 +145,46 @@ def test_deleted_snapshot_of_an_accepted_clone_does_not_return(start_cluster):
     assert export_values(cluster, "clone")[0] == 1
     for name in ("clone", "origin"):
         cluster.run_kobalt("volume", "delete", name)
+
+
+def test_flatten_of_a_clone_that_is_accepted_early_is_repeated(start_cluster):
+    """DATA-228."""
+    cluster = start_cluster(**SETTINGS)
+    replica_names = lose_deletion_of_origin_snapshot(cluster)
+    cluster.run_kobalt("volume", "accept", "--all")
+    cluster.try_start_processes(*replica_names, "--timeout=2s")
+    wait_until(
+        lambda: "first" not in list_names(cluster, "snapshot", "list", "origin"),
+        "the deletion is repeated",
+    )
+    assert export_values(cluster, "clone") == [1, 0]
+    assert export_values(cluster, "origin") == [2, 2]
+
+
+def test_deletions_of_volumes_that_are_accepted_early_are_repeated(start_cluster):
+    """DATA-228. `image` remains as the hidden origin of `kept`."""
+    cluster = start_cluster(**SETTINGS)
+    for name in ("disk", "image"):
+        cluster.create_volume(name, MIB)
+        write_blocks(cluster, name, {0: 1})
+        cluster.run_kobalt("snapshot", "create", f"{name}@first")
+    cluster.run_kobalt("volume", "clone", "disk@first", "clone")
+    cluster.run_kobalt("volume", "clone", "image@first", "kept")
+    write_blocks(cluster, "image", {1: 2})
+    cluster.wait_until_healthy()
+    outdated_name = stop_server_without_data(cluster)
+    cluster.run_kobalt("volume", "delete", "clone")
+    cluster.run_kobalt("snapshot", "delete", "disk@first")
+    cluster.run_kobalt("volume", "delete", "disk")
+    cluster.run_kobalt("volume", "delete", "image", "--defer")
+    cluster.wait_until_healthy()
+    replica_names = recover_from_server(cluster, outdated_name)
+    cluster.run_kobalt("volume", "accept", "--all")
+    cluster.try_start_processes(*replica_names, "--timeout=2s")
+    wait_until(
+        lambda: list_names(cluster, "volume", "list") == ["kept"], "the deletions are repeated"
+    )
+    assert export_values(cluster, "kept") == [1, 0]
 
 
 def test_override_that_would_fence_running_guests_needs_its_own_option(start_cluster):

@@ -13,14 +13,15 @@ from test_outdated_archive import (
 from test_rewound_state import list_names, lose_deletion_of_origin_snapshot, run_as_gateway
 
 
-def accept_volumes_before_servers_start(cluster, server_names):
+def change_volume_before_servers_start(cluster, name, server_names):
     cluster.run_kobalt("volume", "accept", "--all")
+    cluster.run_kobalt("volume", "resize", name, "--size=2M")
     cluster.try_start_processes(*server_names, "--timeout=2s")
     cluster.wait_until_healthy()
 
 
 @mark_known_bug("DATA-228")
-def test_deleted_volume_that_is_accepted_early_does_not_stay(start_cluster):
+def test_deleted_volume_that_is_changed_early_does_not_stay(start_cluster):
     cluster = start_cluster(**SETTINGS)
     cluster.create_volume("disk", MIB)
     write_blocks(cluster, "disk", {0: 1})
@@ -28,16 +29,16 @@ def test_deleted_volume_that_is_accepted_early_does_not_stay(start_cluster):
     outdated_name = stop_server_without_data(cluster)
     cluster.run_kobalt("volume", "delete", "disk")
     cluster.wait_until_healthy()
-    accept_volumes_before_servers_start(cluster, recover_from_server(cluster, outdated_name))
+    change_volume_before_servers_start(cluster, "disk", recover_from_server(cluster, outdated_name))
     is_deleted = poll_until(lambda: not list_names(cluster, "volume", "list"), STALL_SECONDS)
     check_symptom_absent(is_deleted, "the deleted volume is listed")
 
 
 @pytest.mark.full
 @mark_known_bug("DATA-228")
-def test_flattened_clone_that_is_accepted_early_lacks_later_writes_of_its_origin(start_cluster):
+def test_flattened_clone_that_is_changed_early_lacks_later_writes_of_its_origin(start_cluster):
     cluster = start_cluster(**SETTINGS)
-    accept_volumes_before_servers_start(cluster, lose_deletion_of_origin_snapshot(cluster))
+    change_volume_before_servers_start(cluster, "clone", lose_deletion_of_origin_snapshot(cluster))
     values = export_values(cluster, "clone")
     check_symptom_absent(values == [1, 0], f"the clone's blocks have values={values}")
 

@@ -499,6 +499,7 @@ void release_unused_origins(ChangeDraft& draft, proto::VolumeRecord& volume) {
     add_clone_count(*source, -1);
     // A deletion of the snapshot that was refused until now must not succeed through a late copy.
     record_command(draft, parent, 0);
+    parent.set_is_unchanged_since_acceptance(found->is_unchanged_since_acceptance());
     draft.put_volume(parent);
   }
   volume.clear_origins();

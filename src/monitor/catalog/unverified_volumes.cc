@@ -75,6 +75,7 @@ void accept_volume(ChangeDraft& draft, proto::VolumeRecord volume) {
   // repeat_hiding has kept them.
   release_unused_origins(draft, volume);
   record_command(draft, volume, 0);
+  volume.set_is_unchanged_since_acceptance(draft.is_enabled(Feature::kDeletionLogs));
   draft.put_volume(std::move(volume));
 }
 
@@ -146,6 +147,7 @@ void skip_generations(proto::VolumeRecord& volume, std::uint64_t sequence) {
   volume.set_min_next_generation(std::max(volume.generation(), volume.min_next_generation()) +
                                  kPerVolumeGap);
   volume.set_command_sequence(sequence);
+  volume.clear_is_unchanged_since_acceptance();
 }
 
 void assume_unarchived_changes(ChangeDraft& draft, proto::VolumeRecord volume) {

@@ -230,6 +230,7 @@ void record_command(ChangeDraft& draft, proto::VolumeRecord& volume, std::uint64
   volume.set_command_sequence(draft.get_next_sequence());
   draft.add_command(request_token);
   volume.clear_recent_tokens();
+  volume.clear_is_unchanged_since_acceptance();
 }
 
 Result<proto::VolumeInfo> update_volume(ChangeDraft& draft, const VolumeCommand& command,

@@ -82,15 +82,16 @@ bool LostDeletions::hide_deleted_origins(ChangeDraft& draft, proto::VolumeRecord
 bool LostDeletions::repeat_volume_deletions(ChangeDraft& draft, LeaseTable& leases, Scope scope,
                                             proto::VolumeRecord volume) const {
   const VolumeId volume_id = volume.volume_id();
-  const bool is_in_use = scope == Scope::kRecoveredState && !is_unverified(volume);
+  const bool is_accepted = scope == Scope::kRecoveredState && !is_unverified(volume);
+  const bool is_in_use = is_accepted && !volume.is_unchanged_since_acceptance();
   // The map of a hidden volume discards every layer, also those that an accepted one has written.
   if (is_in_use && has_hidden_volume(volume_id)) {
     return false;
   }
   const bool is_origin_deleted = !is_in_use && has_deleted_origin(volume);
   bool has_changed = remove_deleted_snapshots(volume, is_origin_deleted);
-  // An accepted clone may have new data, so it keeps its origin, as after a deferred deletion.
-  if (is_in_use && draft.is_enabled(Feature::kHiddenOrigins)) {
+  // A clone in use may have new data, so it keeps its origin, as after a deferred deletion.
+  if (is_accepted && draft.is_enabled(Feature::kHiddenOrigins)) {
     has_changed |= hide_deleted_origins(draft, volume);
   }
   // Its deletion required that the clone was flattened, and that no snapshot used it.
@@ -103,7 +104,7 @@ bool LostDeletions::repeat_volume_deletions(ChangeDraft& draft, LeaseTable& leas
   if (has_changed) {
     // Otherwise its layer map stays, because a lost change may have kept the layers that it would
     // fold.
-    if (is_in_use) {
+    if (is_accepted) {
       update_layer_map(volume, draft.allocate_revision());
     }
     release_unused_origins(draft, volume);
@@ -117,6 +118,11 @@ bool LostDeletions::repeat_volume_deletions(ChangeDraft& draft, LeaseTable& leas
   if (has_hidden_volume(volume_id) && !volume.trash().is_hidden() &&
       !is_mutated("recovery_restores_hidden_volume")) {
     repeat_hiding(draft, volume);
+    // The acceptance of an unverified volume takes these steps.
+    if (is_accepted) {
+      update_layer_map(volume, draft.allocate_revision());
+      release_unused_origins(draft, volume);
+    }
     draft.put_volume(std::move(volume));
     return true;
   }

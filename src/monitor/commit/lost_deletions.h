@@ -16,7 +16,8 @@ class LostDeletions {
   enum class Scope : std::uint8_t {
     /// The state is an archive, on which nothing has run yet.
     kArchive,
-    /// An accepted volume may have new data, so it loses only snapshots from before the recovery.
+    /// A volume that has had a command since its acceptance may have new data, so it loses only
+    /// snapshots from before the recovery.
     kRecoveredState,
   };
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "monitor/catalog/unverified_volumes.h"
+#include "monitor/catalog/volume_record.h"
 #include "monitor/commit/lost_deletions.h"
 #include "monitor/commit/outdated_decisions.h"
 #include "monitor/commit/state_recovery.h"
@@ -59,7 +60,10 @@ class OutdatedRecoveryTest : public MonitorFixture {
     *snapshot.mutable_layers() = encode_layer_set(layers);
     layers.add_range({0, layers.get_top() + 1});
     *volume.mutable_layers() = encode_layer_set(layers);
-    commit_edit([&](ChangeDraft& draft) { draft.put_volume(volume); });
+    commit_edit([&](ChangeDraft& draft) {
+      record_command(draft, volume, 0);
+      draft.put_volume(volume);
+    });
   }
 
   void accept_all_volumes() {
@@ -186,6 +190,18 @@ TEST_F(OutdatedRecoveryTest, LostDeletionsSpareWhatWasWrittenAfterAcceptance) {
   tombstone.set_is_deleted(true);
   EXPECT_EQ(repeat_deletion(tombstone), 0U);
   EXPECT_EQ(state.get_volumes().at(1).snapshots_size(), 2);
+}
+
+TEST_F(OutdatedRecoveryTest, LostDeletionAppliesToVolumeThatIsUnchangedSinceAcceptance) {
+  add_volume_with_layer();
+  recover_from(log_content);
+  accept_all_volumes();
+  proto::GenerationEntry tombstone;
+  tombstone.set_volume_id(1);
+  tombstone.set_is_deleted(true);
+  EXPECT_EQ(repeat_deletion(tombstone), 1U);
+  EXPECT_TRUE(state.is_deleted(1));
+  EXPECT_EQ(repeat_deletion(tombstone), 0U);
 }
 
 }  // namespace
