@@ -17,9 +17,14 @@
     and the name's last release, from a table of 262,144 hashes in memory. It can refuse needlessly only if the volume has changed too.
   - The first version let a request proceed if its name selected nothing at the check. `test_random_catalog.py` found at once that a volume can take the
     name just afterwards. Such a request now gets 404.
-- **What remains (open).** A copy that no leader could record, and that has no sequence, leaves no trace in the cluster's state. Its repetition has the same bytes as a new
-  request for the later volume. Requiring the header would break released clients. A second reader found that this proves less than was first claimed: a monitor
-  that answered 503 could remember the key and its last sequence, which would cover a repetition on that monitor. That was not built.
+- **Without a sequence.** A monitor that answers 429 or 503 remembers the request with the last sequence that it knows, as a leader, as a follower or from a response.
+  It checks a repetition's names against that sequence, and answers 404, which released clients already expect for a reused name.
+  - It is the sequence of the failure, not of the arrival: the first copy itself could have selected a volume that took the name while it waited.
+  - A refusal can be needless if the name was reused just before the failure and the monitor had not heard of it, or after a recovery.
+  - Remembering ids was rejected: a monitor that has stepped down has no catalog. So was recording the ids in the background, which adds load to an overloaded leader and still races.
+- **What remains (open).** A repetition on another monitor or after a restart, and one whose first copy reached no monitor. It has the same bytes as a new
+  request for the later volume, and the cluster's state has no trace of the first copy. Requiring the header would break released clients.
 - **Cost.** One query per name for a request with a sequence.
 - **Test.** `test_request_with_a_sequence_spares_later_targets_of_its_names`. `test_random_catalog.py` finds it on 0.3.0.
+  `test_repetition_of_an_unrecorded_request_spares_a_later_volume` has no sequence.
   `tests/known_bugs/test_unrecorded_request_bugs.py` shows what remains.

@@ -115,6 +115,7 @@ Result<void> ApiServer::load_certificates() {
 
 void ApiServer::schedule_queue_check() {
   queue_timer_.start(kQueueCheckInterval, [this] {
+    failed_requests_.advance_sequence(sequence_source_());
     workers_.refuse_overdue_work(kMaxQueueDelay);
     scan_workers_.refuse_overdue_work(kMaxQueueDelay);
     schedule_queue_check();
@@ -130,7 +131,15 @@ void ApiServer::accept_request(HttpRequest request, ResponseCallback callback) {
     return;
   }
   std::string digest = compute_token_digest(request.authorization.substr(scheme.size()));
-  PendingRequest pending{std::move(request), std::move(callback), std::move(digest), Clock::now()};
+  const std::uint64_t request_id = FailedRequestTable::compute_request_id(request);
+  request.failure_sequence = failed_requests_.get_failure_sequence(request_id);
+  auto send_response = [this, request_id,
+                        callback = std::move(callback)](HttpResponse response) mutable {
+    failed_requests_.record_response(request_id, response);
+    callback(std::move(response));
+  };
+  PendingRequest pending{std::move(request), std::move(send_response), std::move(digest),
+                         Clock::now()};
   if (const auto token = tokens_.admit_request(pending.token_digest, pending.arrival_time)) {
     dispatch_request(std::move(pending), *token);
     return;

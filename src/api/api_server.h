@@ -2,8 +2,11 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
+#include <functional>
 #include <string>
 
+#include "api/failed_request_table.h"
 #include "api/http_listener.h"
 #include "api/request_parser.h"
 #include "api/session_pool.h"
@@ -38,6 +41,10 @@ class ApiServer {
   Result<void> start_serving(const std::string& address, const std::string& monitor_address);
   /// Registers kDescribeApi. This server outlives `server`.
   void register_methods(RpcServer& server);
+  /// `source` returns the last StateSequence that the monitor knows, or 0. It runs on the loop.
+  void set_sequence_source(std::function<std::uint64_t()> source) {
+    sequence_source_ = std::move(source);
+  }
 
  private:
   struct PendingRequest {
@@ -59,6 +66,8 @@ class ApiServer {
   proto::ApiEndpoint endpoint_;
   RequestParser parser_;
   TokenTable tokens_;
+  FailedRequestTable failed_requests_;
+  std::function<std::uint64_t()> sequence_source_ = [] { return 0; };
   HttpListener listener_;
   SessionPool workers_;
   SessionPool scan_workers_;

@@ -2,6 +2,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <cstdint>
 #include <functional>
 #include <string>
 #include <utility>
@@ -24,6 +25,8 @@ struct HttpRequest {
   /// Returns whether the connection is closed or half-closed. It may be called on any thread, until
   /// the ResponseCallback is called or destroyed.
   std::function<bool()> is_abandoned;
+  /// See FailedRequestTable::get_failure_sequence.
+  std::uint64_t failure_sequence = 0;
 };
 
 struct HttpResponse {

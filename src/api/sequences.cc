@@ -134,11 +134,13 @@ HttpResponse run_nondestructive_change(const std::string& operation_id, const Ap
     return make_response(
         has_progress.and_then([&](bool /*value*/) { return run_change(call, operation); }));
   }
-  if (code == ErrorCode::kConflict) {
+  if (code == ErrorCode::kConflict && !call.request.known_sequence.empty()) {
     return make_error_response(validity.error(), HttpStatus::precondition_failed);
   }
-  return make_response(
-      track_outcome(call, [&]() -> Result<HttpResponse> { return forward_error(validity); }));
+  // A caller that sends no sequence expects status 404 for a reused name.
+  return make_response(track_outcome(call, [&]() -> Result<HttpResponse> {
+    return make_error(ErrorCode::kNotFound, "{}", validity.error().message);
+  }));
 }
 
 HttpResponse run_destructive_change(const ApiCall& call, std::uint64_t known_sequence,
@@ -181,12 +183,16 @@ HttpResponse run_with_sequence(const std::string& operation_id, const ApiCall& c
     return run_query(call, operation);
   }
   if (call.request.known_sequence.empty()) {
-    return is_destructive(operation_id, call)
-               ? make_error_response({ErrorCode::kFailedPrecondition,
-                                      "this request needs the header Kobalt-Sequence; GET the "
-                                      "volume, and send back the value of that response"},
-                                     HttpStatus::precondition_required)
-               : make_response(run_change(call, operation));
+    if (is_destructive(operation_id, call)) {
+      return make_error_response({ErrorCode::kFailedPrecondition,
+                                  "this request needs the header Kobalt-Sequence; GET the volume, "
+                                  "and send back the value of that response"},
+                                 HttpStatus::precondition_required);
+    }
+    return call.request.failure_sequence == 0
+               ? make_response(run_change(call, operation))
+               : run_nondestructive_change(operation_id, call, call.request.failure_sequence,
+                                           operation);
   }
   std::uint64_t known_sequence = 0;
   if (!absl::SimpleAtoi(call.request.known_sequence, &known_sequence)) {

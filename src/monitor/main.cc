@@ -103,6 +103,7 @@ Result<void> run_monitor(const ClusterConfig& config, const std::string& address
       loop, [&](auto callback) { callback(dashboard.format_metrics(monitor.is_leader())); });
   dashboard.add_routes(endpoint.get_http_server());
   api.register_methods(monitor.get_rpc_server());
+  api.set_sequence_source([&] { return monitor.get_known_sequence(); });
   Result<void> outcome;
   const auto migration_guard = std::make_unique<MigrationGuard>(
       (*runtime)->get_context(), **store, config.monitor_addresses, [&] {

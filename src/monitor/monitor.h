@@ -23,6 +23,10 @@ class Monitor {
   Result<void> start_monitor();
 
   [[nodiscard]] bool is_leader() const { return leader_ != nullptr; }
+  /// Returns the last StateSequence that this monitor has as a leader or a follower, or 0.
+  [[nodiscard]] std::uint64_t get_known_sequence() const {
+    return leader_ ? leader_->get_state().get_sequence() : follower_.get_followed_sequence();
+  }
   /// Fails if this monitor leads and the caller's credential is revoked.
   [[nodiscard]] Result<void> check_caller(const Caller& caller) const {
     return leader_ ? leader_->get_authorizer().check_sender(caller, proto::Empty())

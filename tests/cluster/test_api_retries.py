@@ -7,6 +7,7 @@ import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import nbd
@@ -153,6 +154,33 @@ def test_repetition_after_503_spares_a_later_target(cluster, api):
     assert api.list_names("/v1/volumes") == ["deleted", "disk", "kept", "trashed"]
     assert api.list_names("/v1/volumes/kept/snapshots") == ["base", "origin"]
     assert api.list_names("/v1/trash") == ["purged", "restored"]
+
+
+def test_repetition_of_an_unrecorded_request_spares_a_later_volume(start_cluster):
+    """DATA-225."""
+    cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=16)
+    api = ApiClient(cluster)
+    requests = []
+    for name in ("kept", "reused"):
+        api.run_request("POST", "/v1/volumes", name=name, size_bytes=MIB)
+        requests.append(("POST", f"/v1/volumes/{name}/snapshots", {"snapshot": "a"}, KEY_HEADER))
+    cluster.stop_processes("etcd-1")
+    with ThreadPoolExecutor() as executor:
+        responses = executor.map(lambda request: api.send_request(*request), requests)
+        assert [response.status for response in responses] == [503, 503]
+    cluster.start_processes("etcd-1")
+    cluster.wait_until_healthy()
+    cluster.run_kobalt("volume", "resize", "kept", "--size=2M")
+    cluster.run_kobalt("volume", "rename", "reused", "earlier")
+    cluster.create_volume("reused", MIB)
+
+    def try_repeat_request(request):
+        status = api.send_request(*request).status
+        return None if status == 503 else status
+
+    statuses = [wait_until(partial(try_repeat_request, request), "a reply") for request in requests]
+    assert statuses == [201, 404]
+    assert api.list_names("/v1/volumes/reused/snapshots") == []
 
 
 def test_attach_whose_monitor_crashed_is_not_repeated_after_a_detach(cluster, api):

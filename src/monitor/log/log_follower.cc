@@ -24,6 +24,7 @@ void LogFollower::follow_head(const proto::LogHead& head, Callback<void> callbac
       callback(
           make_error(ErrorCode::kCorrupted, "the log in etcd does not match the hash in its head"));
     } else {
+      followed_sequence_ = replayer_->get_sequence();
       callback({});
     }
     return;

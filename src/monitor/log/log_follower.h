@@ -22,6 +22,8 @@ class LogFollower {
   Result<ReplayedLog> take_log();
   /// Returns the hash chain at the end of that content.
   [[nodiscard]] std::uint64_t get_end_hash() const { return hash_; }
+  /// Returns the StateSequence of the last head that was followed to its end, or 0.
+  [[nodiscard]] std::uint64_t get_followed_sequence() const { return followed_sequence_; }
   void discard_log() { replayer_.reset(); }
 
  private:
@@ -33,6 +35,7 @@ class LogFollower {
   std::uint64_t next_page_ = 0;
   /// The hash chain before `next_page_`.
   std::uint64_t hash_ = 0;
+  std::uint64_t followed_sequence_ = 0;
   Lifetime lifetime_;
 };
 

@@ -20,6 +20,7 @@ class LogReplayer {
   Result<void> append_bytes(std::string_view bytes);
   /// Fails if the log ends within a change.
   Result<ReplayedLog> finish_log() &&;
+  [[nodiscard]] std::uint64_t get_sequence() const { return log_.state.get_sequence(); }
 
  private:
   Result<void> apply_entry(std::string_view entry, std::string_view message);
