@@ -26,6 +26,8 @@ using Services = std::vector<Service>;
 /// etcd refuses a change of its members until they have been connected for 5 s.
 constexpr Duration kMemberChangeTimeout = std::chrono::seconds(30);
 constexpr Duration kIdCheckTimeout = std::chrono::seconds(5);
+constexpr Duration kListingTimeout = std::chrono::seconds(10);
+constexpr const char* kGatewayUnitName = "kobalt-gateway";
 
 /// Checks what it can before it writes anything.
 class Joiner {
@@ -59,7 +61,7 @@ class Joiner {
       std::vector<std::string> arguments;
       append_site(config, arguments);
       return get_base_role(invitation_.role) == PeerRole::kClient
-                 ? Services{make_service("kobalt-gateway", "kobalt-gateway", arguments)}
+                 ? Services{make_service(kGatewayUnitName, "kobalt-gateway", arguments)}
                  : Services();
     });
   }
@@ -313,12 +315,35 @@ class Joiner {
   std::string config_path_;
 };
 
-Result<JoinOutcome> start_services(const ServiceDirectory& directory, const Services& services) {
+/// A gateway becomes ready only once it has listed its volumes, which needs a founded cluster.
+bool can_become_ready(FrontEnd& front_end, const std::string& config_path, const Service& service) {
+  if (service.unit_name != kGatewayUnitName) {
+    return true;
+  }
+  const Result<void> answer =
+      Session::open_session(front_end, config_path, {PeerRole::kGateway, PeerRole::kClient})
+          .and_then([](const auto& session) {
+            proto::ListVolumesRequest request;
+            request.set_holder(session->get_config().gateway_name);
+            return session->call_monitor(kListVolumes, request, kListingTimeout).map(kIgnoreReply);
+          });
+  if (!answer) {
+    front_end.show_warning(
+        fmt::format("The gateway serves once it can list its volumes: {}", answer.error().message));
+  }
+  return answer.has_value();
+}
+
+Result<JoinOutcome> start_services(FrontEnd& front_end, const std::string& config_path,
+                                   const Services& services) {
+  const ServiceDirectory directory(config_path);
   const bool has_systemd = directory.is_managed_by_systemd();
   Result<void> result;
   for (const Service& service : services) {
     result = result.and_then([&] { return directory.save_service(service); }).and_then([&] {
-      return has_systemd ? enable_service(service) : Result<void>();
+      return has_systemd
+                 ? enable_service(service, can_become_ready(front_end, config_path, service))
+                 : Result<void>();
     });
   }
   return result.map([&] { return JoinOutcome{services, has_systemd}; });
@@ -336,7 +361,7 @@ Result<JoinOutcome> join_cluster(FrontEnd& front_end, const std::string& config_
         });
       })
       .and_then([&](const Services& services) {
-        return start_services(ServiceDirectory(absolute_path), services);
+        return start_services(front_end, absolute_path, services);
       });
 }
 

@@ -8,7 +8,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <iterator>
 
 #include "base/host_port.h"
@@ -83,9 +82,12 @@ bool ServiceDirectory::is_managed_by_systemd() const {
   return path_ == "/etc/kobalt/services" && std::filesystem::exists("/run/systemd/system");
 }
 
-Result<void> enable_service(const Service& service) {
-  std::array<std::string, 4> words{"systemctl", "enable", "--now", service.unit_name};
-  std::array<char*, words.size() + 1> arguments{};
+Result<void> enable_service(const Service& service, bool waits_until_ready) {
+  std::vector<std::string> words{"systemctl", "enable", "--now", service.unit_name};
+  if (!waits_until_ready) {
+    words.emplace_back("--no-block");
+  }
+  std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
   pid_t pid = 0;
   int status = 0;

@@ -51,7 +51,7 @@ class ServiceDirectory {
   std::filesystem::path path_;
 };
 
-/// Starts the unit now and at every boot.
-Result<void> enable_service(const Service& service);
+/// Starts the unit now and at every boot. With `waits_until_ready`, a failed start is an error.
+Result<void> enable_service(const Service& service, bool waits_until_ready);
 
 }  // namespace kobalt

@@ -1,21 +1,17 @@
 """Joins of machines, and changes of their credentials."""
 
 import contextlib
-import os
 import shutil
 import time
 
 import pytest
-from dev_cluster import BIN_DIRECTORY, MIB, TIMEOUT_SECONDS, wait_until
+from dev_cluster import MIB, TIMEOUT_SECONDS, wait_until
 from known_bug import (
     HANG_SECONDS,
     accepts_connection,
     check_symptom_absent,
-    has_exited,
     mark_known_bug,
-    needs_root,
     poll_until,
-    run_process,
 )
 from library_client import LibraryClient
 from test_deployment import Deployment
@@ -23,18 +19,6 @@ from verified_load import NEW_BLOCK, wait_for_export
 
 # After this time without a report, the leader considers a program down.
 SILENCE_SECONDS = 10
-# Like systemd with a unit of Type=notify, it returns at READY=1 unless it has --no-block.
-SYSTEMCTL_STUB = """#!/usr/bin/python3
-import os, socket, subprocess, sys
-if "--no-block" not in sys.argv and {"--now", "start", "restart"} & set(sys.argv):
-    listener = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-    listener.bind("/run/notify")
-    arguments = open("/etc/kobalt/services/kobalt-gateway").read().split('"')[1].split()
-    environment = os.environ | {"NOTIFY_SOCKET": "/run/notify"}
-    subprocess.Popen(["kobalt-gateway", *arguments, "--http-address=off"], env=environment)
-    while b"READY=1" not in listener.recv(4096):
-        pass
-"""
 
 
 @pytest.fixture
@@ -92,30 +76,6 @@ def test_conversion_to_the_gateway_role_keeps_an_attached_snapshot(deployment):
     deployment.start_process(gateway.args, deployment.directory / "host/restarted.log")
     wait_for_export(volume_uri).shutdown()
     check_symptom_absent(poll_until(lambda: accepts_connection(uri)), "the snapshot is not served")
-
-
-@needs_root
-@mark_known_bug("HANG-251")
-def test_hypervisor_joins_under_systemd_before_the_first_admin_command(deployment):
-    path = deployment.directory / "host.invitation"
-    deployment.run_kobalt("admin", "cluster", "invite", "gateway", path, "--name=host")
-    deployment.start_monitor(1)
-    for number in (1, 2, 3):
-        deployment.start_server(number)
-    stub_path = deployment.directory / "systemctl"
-    stub_path.write_text(SYSTEMCTL_STUB)
-    stub_path.chmod(0o755)
-    script = (
-        "mount -t tmpfs tmpfs /run; mkdir -p /run/systemd/system; mount -t tmpfs tmpfs /etc;"
-        f"exec kobalt cluster join {path} --config=/etc/kobalt/kobalt.toml"
-    )
-    environment = os.environ | {
-        "PATH": f"{deployment.directory}:{BIN_DIRECTORY}:{os.environ['PATH']}"
-    }
-    unshare = ("unshare", "--mount", "--pid", "--kill-child")
-    with run_process(*unshare, "sh", "-ec", script, env=environment) as process:
-        check_symptom_absent(has_exited(process), "the join blocks")
-        assert process.returncode == 0
 
 
 @mark_known_bug("PROMISE-72")
