@@ -17,6 +17,8 @@ constexpr double kRetentionDifference = 0.05;
 /// A generous estimate of the load that one slot adds.
 constexpr double kSlotLoad = 0.1;
 constexpr double kLightLoad = 0.2;
+/// Below this, slots return at once, because a helper doubles the latency of a single request.
+constexpr double kNegligibleLoad = 0.02;
 
 /// The kernel queues threads on busy cores well before the last core is in use. So a spare thread
 /// needs this share of the cores to be idle, or this number.
@@ -42,7 +44,9 @@ void SpreadPolicy::update_slots(std::span<const ThreadState> threads,
   record_interval(threads, measure_idle_cores);
   const bool is_machine_full = idle_core_count_ < kRetentionFactor * min_idle_core_count_;
   for (const std::size_t owner : owners_) {
-    if (is_machine_full && owner != home_index_ && !threads_[owner].has_volumes) {
+    const bool is_unneeded = std::max(get_load(owner), get_load(home_index_)) < kNegligibleLoad;
+    if (owner != home_index_ &&
+        (is_unneeded || (is_machine_full && !threads_[owner].has_volumes))) {
       move_slots(owner, home_index_, kSlotCount);
     }
   }
@@ -69,8 +73,10 @@ void SpreadPolicy::record_interval(std::span<const ThreadState> threads,
   threads_.resize(threads.size());
   for (std::size_t index = 0; index < threads.size(); ++index) {
     MeanState& mean = threads_[index];
-    mean.load += kShortTermWeight * (threads[index].load - mean.load);
-    mean.long_term_load += kLongTermWeight * (threads[index].load - mean.long_term_load);
+    // A long iteration counts entirely in the interval in which it ends.
+    const double load = std::min(threads[index].load, 1.0);
+    mean.load += kShortTermWeight * (load - mean.load);
+    mean.long_term_load += kLongTermWeight * (load - mean.long_term_load);
     mean.has_volumes = threads[index].has_volumes;
   }
   ++stable_count_;

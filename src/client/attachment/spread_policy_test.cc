@@ -29,8 +29,8 @@ class SpreadPolicyTest : public ::testing::Test {
 };
 
 TEST_F(SpreadPolicyTest, KeepsSlotsWithoutLastingSaturation) {
-  report_loads({1, 0}, kCoreCount, 1);
-  report_loads({0.5, 0}, kCoreCount, 100);
+  report_loads({100, 0}, kCoreCount, 1);
+  report_loads({0.3, 0}, kCoreCount, 100);
   EXPECT_EQ(policy.count_slots(0), kSlotCount);
 }
 
@@ -100,6 +100,14 @@ TEST_F(SpreadPolicyTest, TakesSlotsBackAfterDelayOnceHomeThreadHasCapacity) {
   report_loads({0.1, 0.1}, kCoreCount, SpreadPolicy::kConsolidationDelayCount - 1);
   EXPECT_EQ(policy.count_slots(1), slot_count);
   report_loads({0.1, 0.1}, kCoreCount, 20);
+  EXPECT_EQ(policy.count_slots(0), kSlotCount);
+}
+
+TEST_F(SpreadPolicyTest, TakesAllSlotsBackSoonAfterLoadEnds) {
+  report_loads({1, 0});
+  report_loads({0, 0.3}, kCoreCount, 10);
+  ASSERT_GT(policy.count_slots(1), 0U);
+  report_loads({0, 0}, kCoreCount, 5);
   EXPECT_EQ(policy.count_slots(0), kSlotCount);
 }
 
