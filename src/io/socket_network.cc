@@ -8,10 +8,7 @@
 namespace kobalt {
 
 SocketNetwork::SocketNetwork(LinuxEventLoop& loop)
-    : loop_(loop),
-      // Zeroing makes it resident, so that no later burst changes the size of the process.
-      receive_buffer_(Buffer::allocate_zeroed(StreamHandler::kOutputSpaceBytes)),
-      resolver_(std::make_shared<NameResolver>(loop, [](const std::string& address) {
+    : loop_(loop), resolver_(std::make_shared<NameResolver>(loop, [](const std::string& address) {
         return resolve_address(address, NameLookup::kAllowed);
       })) {}
 
@@ -28,6 +25,12 @@ Result<std::unique_ptr<Listener>> SocketNetwork::listen(const std::string& addre
 }
 
 std::unique_ptr<Stream> SocketNetwork::connect(const std::string& address) {
+  // Until now the streams used their thread's buffer. A caller cannot, because an application may
+  // use libkobalt after its thread-local objects have been destroyed.
+  if (receive_buffer_.empty()) {
+    // Zeroing makes it resident, so that no later burst changes the size of the process.
+    receive_buffer_ = Buffer::allocate_zeroed(StreamHandler::kOutputSpaceBytes);
+  }
   auto stream = std::make_unique<SocketStream>(loop_, receive_buffer_);
   stream->start_connecting(address, *resolver_);
   return stream;

@@ -95,6 +95,56 @@ TEST_F(SocketNetworkTest, ServesAnEstablishedConnectionBeforeABacklogOfNewOnes) 
   EXPECT_TRUE(run_loop_until(*loop, [&] { return received_text.size() == peers.size(); }));
 }
 
+/// A loop and a network with one accepted stream, whose peer has sent `text`.
+struct AcceptingLoop final : StreamHandler {
+  explicit AcceptingLoop(std::string_view text) {
+    std::array<int, 2> ends{};
+    EXPECT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+    peer = FileDescriptor(ends[0]);
+    stream = network.adopt_socket(FileDescriptor(ends[1]));
+    stream->set_handler(*this);
+    EXPECT_EQ(::write(ends[0], text.data(), text.size()), std::ssize(text));
+  }
+
+  void handle_bytes(ByteSpan bytes) override {
+    if (nested_loop != nullptr) {
+      nested_loop->wait_for_bytes();
+    }
+    received_text = to_string_view(bytes);
+    buffer_address = bytes.data();
+  }
+  void handle_close(const Error& /*error*/) override {}
+
+  void wait_for_bytes() {
+    EXPECT_TRUE(run_loop_until(*loop, [&] { return !received_text.empty(); }));
+  }
+
+  std::unique_ptr<LinuxEventLoop> loop = LinuxEventLoop::create().value();
+  SocketNetwork network{*loop};
+  FileDescriptor peer;
+  std::unique_ptr<Stream> stream;
+  AcceptingLoop* nested_loop = nullptr;
+  std::string received_text;
+  const std::byte* buffer_address = nullptr;
+};
+
+TEST(ReceiveBufferTest, IsSharedByTheAcceptingLoopsOfAThread) {
+  AcceptingLoop first("first");
+  AcceptingLoop second("second");
+  first.wait_for_bytes();
+  second.wait_for_bytes();
+  EXPECT_EQ(first.buffer_address, second.buffer_address);
+}
+
+TEST(ReceiveBufferTest, IsNotOverwrittenByANestedLoop) {
+  AcceptingLoop outer("outer");
+  AcceptingLoop inner("inner");
+  outer.nested_loop = &inner;
+  outer.wait_for_bytes();
+  EXPECT_EQ(outer.received_text, "outer");
+  EXPECT_EQ(inner.received_text, "inner");
+}
+
 TEST_F(SocketNetworkTest, CreatesUnixSocketForItsOwnerAndRemovesIt) {
   auto listener = start_listener("unix:" + socket_path).value();
   EXPECT_EQ(std::filesystem::status(socket_path).permissions(),

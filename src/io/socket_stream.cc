@@ -37,6 +37,39 @@ Result<FileDescriptor> start_connection(const SocketAddress& address) {
 
 bool is_transient(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
 
+/// The stream's buffer or, if that is empty, the calling thread's, which it takes for its lifetime.
+/// A server runs many loops on one thread, and one buffer for all of them stays in the CPU cache.
+class ScratchBuffer {
+ public:
+  explicit ScratchBuffer(const Buffer& stream_buffer) : buffer_(&stream_buffer) {
+    if (stream_buffer.empty()) {
+      borrowed_buffer_ = std::exchange(get_thread_buffer(), {});
+      if (borrowed_buffer_.empty()) {
+        borrowed_buffer_ = Buffer::allocate_zeroed(StreamHandler::kOutputSpaceBytes);
+      }
+      buffer_ = &borrowed_buffer_;
+    }
+  }
+  ScratchBuffer(const ScratchBuffer&) = delete;
+  ScratchBuffer& operator=(const ScratchBuffer&) = delete;
+  ~ScratchBuffer() {
+    if (!borrowed_buffer_.empty()) {
+      get_thread_buffer() = std::move(borrowed_buffer_);
+    }
+  }
+
+  [[nodiscard]] const Buffer& get_buffer() const { return *buffer_; }
+
+ private:
+  static Buffer& get_thread_buffer() {
+    thread_local Buffer buffer;
+    return buffer;
+  }
+
+  const Buffer* buffer_;
+  Buffer borrowed_buffer_;
+};
+
 }  // namespace
 
 SocketStream::SocketStream(LinuxEventLoop& loop, Buffer receive_buffer)
@@ -172,7 +205,8 @@ bool SocketStream::send_queued_bytes() {
 
 bool SocketStream::send_produced_bytes() {
   is_output_requested_ = false;
-  const std::span<std::byte> space = receive_buffer_.get_span();
+  const ScratchBuffer scratch(receive_buffer_);
+  const std::span<std::byte> space = scratch.get_buffer().get_span();
   const ByteSpan bytes = space.first(handler_->produce_output(space));
   const ssize_t sent_bytes =
       bytes.empty() ? 0 : ::send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
@@ -232,13 +266,14 @@ ssize_t SocketStream::receive_and_check_sender(const Buffer& buffer) {
 }
 
 void SocketStream::receive_bytes() {
+  const ScratchBuffer scratch(receive_buffer_);
   // The handler may destroy this stream, and keep reading the bytes.
   Buffer buffer = handler_->get_receive_space(0);
   if (buffer.size() < kMinDirectReceiveBytes) {
-    buffer = receive_buffer_;
+    buffer = scratch.get_buffer();
   }
   const std::size_t limit_bytes = get_receive_limit_ ? get_receive_limit_() : SIZE_MAX;
-  const std::size_t max_bytes = std::min(receive_buffer_.size(), limit_bytes);
+  const std::size_t max_bytes = std::min(scratch.get_buffer().size(), limit_bytes);
   if (buffer.size() > max_bytes) {
     buffer = buffer.slice(0, max_bytes);
   }
