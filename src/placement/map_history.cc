@@ -137,6 +137,7 @@ void MapHistory::commit_delta(const MapDelta& delta, std::string encoded_delta) 
   }
 
   encoded_map_.clear();
+  encoded_map_.shrink_to_fit();
   encoded_delta_bytes_ += encoded_delta.size();
   encoded_deltas_.push_back(std::move(encoded_delta));
   while (encoded_deltas_.size() > kMaxDeltaCount ||
