@@ -26,8 +26,6 @@ constexpr Duration kComparisonIntervalPerSource = 2s;
 /// The spread periods, per server of the cluster (journal/scaling.md).
 constexpr Duration kEpochSpread = 4ms;
 constexpr Duration kFullComparisonSpread = 25ms;
-/// Extends the period of a large epoch, up to that of a full comparison.
-constexpr Duration kSpreadPerChangedRow = 1ms;
 /// A comparison costs each side about 0.3 us.
 constexpr std::size_t kPartitionsPerBatch = 256;
 /// The costs of a batch for the BackgroundScheduler, in blocks.
@@ -78,11 +76,18 @@ void RepairScheduler::update_member(PartitionId partition_id, ServerId source_id
 }
 
 void RepairScheduler::handle_row_changes(std::span<const RowChange> changes) {
-  const Duration spread_period =
-      std::clamp(kSpreadPerChangedRow * context_.partitions.get_changed_row_count(),
-                 get_spread_period(kEpochSpread), get_spread_period(kFullComparisonSpread));
+  const bool begins_move = std::ranges::any_of(changes, [&](const RowChange& change) {
+    return context_.get_row(change.partition_id).is_moving();
+  });
+  // A commit repeats few merges, and the cluster's health waits for them, so it does not queue.
+  SpreadSchedule empty_schedule;
+  const SpreadWindow window =
+      (begins_move ? spread_schedule_ : empty_schedule)
+          .reserve_window(context_.loop.get_time(), context_.partitions.get_changed_row_count(),
+                          get_spread_period(kEpochSpread),
+                          get_spread_period(kFullComparisonSpread));
   for (const RowChange& change : changes) {
-    request_merge(change.partition_id, change.source_ids, spread_period);
+    request_merge(change.partition_id, change.source_ids, window);
   }
 }
 
@@ -98,7 +103,7 @@ void RepairScheduler::continue_full_comparison() {
     if (const PartitionId partition_id = unrequested_partitions_.back();
         context_.partitions.is_member(partition_id)) {
       request_merge(partition_id, context_.get_row(partition_id).get_members(),
-                    get_spread_period(kFullComparisonSpread));
+                    {.period = get_spread_period(kFullComparisonSpread)});
     }
   }
   if (!unrequested_partitions_.empty()) {
@@ -107,13 +112,13 @@ void RepairScheduler::continue_full_comparison() {
 }
 
 void RepairScheduler::request_merge(PartitionId partition_id, const MemberList& source_ids,
-                                    Duration spread_period) {
+                                    SpreadWindow window) {
   const MemberList members = context_.get_row(partition_id).get_members();
   context_.partitions.update_progress(partition_id, [&](PartitionProgress& progress) {
     for (std::size_t index = 0; index < members.size(); ++index) {
       if (members[index] != context_.options.server_id &&
           std::ranges::find(source_ids, members[index]) != source_ids.end()) {
-        Source& source = schedule_source(members[index], spread_period);
+        Source& source = schedule_source(members[index], window);
         if (progress.request_merge(index)) {
           source.queued_partitions.push_back(partition_id);
         }
@@ -123,14 +128,13 @@ void RepairScheduler::request_merge(PartitionId partition_id, const MemberList& 
   schedule_dispatch();
 }
 
-RepairScheduler::Source& RepairScheduler::schedule_source(ServerId source_id,
-                                                          Duration spread_period) {
+RepairScheduler::Source& RepairScheduler::schedule_source(ServerId source_id, SpreadWindow window) {
   // The offset depends on the pair alone, so that all partitions of a source agree on it.
   const std::uint64_t hash = hash_pair(context_.options.server_id, source_id);
   // The start of the period is left to the activation of the epoch.
-  const Duration min_offset = spread_period / 8;
-  const TimePoint start_time = context_.loop.get_time() + min_offset +
-                               Duration(hash % ((spread_period - min_offset).count() + 1));
+  const Duration min_offset = window.period / 8;
+  const TimePoint start_time = context_.loop.get_time() + window.delay + min_offset +
+                               Duration(hash % ((window.period - min_offset).count() + 1));
   Source& source = sources_[source_id];
   source.start_time =
       source.queued_partitions.empty() ? start_time : std::min(source.start_time, start_time);
@@ -142,7 +146,7 @@ void RepairScheduler::handle_hint(std::span<const PartitionId> partition_ids) {
     if (context_.partitions.is_member(partition_id)) {
       context_.partitions.update_progress(
           partition_id, [](PartitionProgress& progress) { progress.mark_incomplete(); });
-      request_merge(partition_id, context_.get_row(partition_id).get_members(), Duration::zero());
+      request_merge(partition_id, context_.get_row(partition_id).get_members(), {});
     }
   }
 }
@@ -409,10 +413,16 @@ void RepairScheduler::skip_source(ServerId source_id) {
   source.queued_partitions.clear();
   schedule_retry();
   if (context_.peers.is_unreachable(source_id) && context_.partitions.has_recovering_partition()) {
+    const MergeOutcome outcome = classify_unreachable_source(context_, source_id);
     for (const PartitionId partition_id : source.delayed_partitions) {
-      update_member(partition_id, source_id, [&](PartitionProgress& progress, std::size_t index) {
-        progress.skip_member(index, classify_unreachable_source(context_, source_id));
-      });
+      // A copy that awaits the source gets here with every retry.
+      if (context_.partitions.is_member(partition_id) &&
+          satisfies_recovery(context_.partitions.get_progress(partition_id).get_recovery(),
+                             outcome)) {
+        update_member(partition_id, source_id, [&](PartitionProgress& progress, std::size_t index) {
+          progress.skip_member(index, outcome);
+        });
+      }
     }
   }
 }
@@ -436,8 +446,9 @@ void RepairScheduler::retry_delayed_merges() {
     source.failing_since = source.failing_since.value_or(now);
     source.retry_time =
         now + std::min((now - *source.failing_since) / kBackoffDivisor, kMaxRetryDelay);
-    schedule_source(source_id, context_.peers.is_silent(source_id) ? get_spread_period(kEpochSpread)
-                                                                   : Duration::zero());
+    schedule_source(source_id,
+                    {.period = context_.peers.is_silent(source_id) ? get_spread_period(kEpochSpread)
+                                                                   : Duration::zero()});
     source.queued_partitions.insert(source.queued_partitions.end(),
                                     source.delayed_partitions.begin(),
                                     source.delayed_partitions.end());

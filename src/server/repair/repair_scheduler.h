@@ -14,6 +14,7 @@
 
 #include "server/repair/comparison_pacer.h"
 #include "server/repair/partition_merge.h"
+#include "server/repair/spread_schedule.h"
 
 namespace kobalt {
 
@@ -106,10 +107,9 @@ class RepairScheduler {
   using TransferKey = std::tuple<PartitionId, Epoch, std::uint16_t>;
 
   void continue_full_comparison();
-  void request_merge(PartitionId partition_id, const MemberList& source_ids,
-                     Duration spread_period);
-  /// Returns the source, whose queue then starts within `spread_period`.
-  Source& schedule_source(ServerId source_id, Duration spread_period);
+  void request_merge(PartitionId partition_id, const MemberList& source_ids, SpreadWindow window);
+  /// Returns the source, whose queue then starts within `window`.
+  Source& schedule_source(ServerId source_id, SpreadWindow window);
   void schedule_dispatch();
   void dispatch_work();
   void start_comparisons();
@@ -143,6 +143,7 @@ class RepairScheduler {
   Duration own_latency_{};
   /// Sources take turns in the order of their ids.
   ServerId last_compared_source_id_;
+  SpreadSchedule spread_schedule_;
   ComparisonPacer pacer_;
   /// Counted once per epoch.
   std::size_t colocated_server_count_ = 0;
