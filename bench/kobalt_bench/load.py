@@ -5,6 +5,7 @@ import json
 import signal
 import subprocess
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 from kobalt_bench.cluster import Cluster, JsonObject
 from kobalt_bench.control import check_process
@@ -47,9 +48,12 @@ class Load:
             "--rate", rate, "--depth", OPEN_LOOP_DEPTH, "--duration", "24h", *arguments
         )
         report: JsonObject = {}
-        try:
-            yield report
-        finally:
-            process.send_signal(signal.SIGINT)
-            output = check_process(process)
+        # Warnings about dead servers would otherwise fill the pipe, and block the load.
+        with ThreadPoolExecutor(max_workers=1) as executor:
+            pending_output = executor.submit(check_process, process)
+            try:
+                yield report
+            finally:
+                process.send_signal(signal.SIGINT)
+                output = pending_output.result()
         report.update(json.loads(output))
