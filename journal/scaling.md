@@ -108,6 +108,25 @@ Paced activation, the heartbeat change and the two skipped kinds of merge were n
 With the machine to itself and all the data, the final version had a p99 of 0.9 to 1.8, 2.0 to 6.7 and
 1.3 to 7.9 ms in three runs, against 17, 386 and 120 ms for the first attempt.
 
+## A rack's loss: the periods of its epochs coincided
+
+Later, epochs were limited to 4,096 rows, which undid the spread of 1 ms per row: a rack's 9,800 rows began in three epochs within 200 ms, and all three spread over the same 4 s.
+A trace at 380 servers on 12 cores showed 9 to 10 busy cores for those 4 s, against 3, and each commit on top saturated them for 40 to 80 ms. The profile was flat.
+`SpreadSchedule` now puts the periods one after the other. Racks of one cluster were lost in turn, without TLS, while compilers used the other cores:
+
+| Periods | Worst second's p99, ms | From the kill until healthy, s |
+|---|---|---|
+| Coinciding | 27, 25, 27 | 11.0, 10.7, 10.5, 10.6 |
+| Consecutive, for every epoch that requests a merge | 5, 45; in another cluster 86, 13 | 20.3, 21.6 |
+| Consecutive, only for epochs that begin moves (chosen) | 6; in another cluster 5, 3, 28, 67 | 14.4, 17.8; 14.3 to 14.8 |
+
+In the second variant the commits kept the schedule full, and their few merges waited 8 s. The 45, 28 and 67 ms were each a cluster's third or fourth
+loss, and the last two used 50 to 80% more CPU time than the first; the cause was not traced. In the cluster with 86 ms the start was 40% slower too.
+The cost is that a rebuild's last rows start up to 25 ms per server later, which changes nothing where one epoch already fills that period.
+
+At first the load stopped at the fourth rack without an error, so those losses have no p99. Its warnings about dead servers had filled a pipe that the benchmark
+read only at the end. It now reads throughout.
+
 ## Reconnecting 19,000 connections
 
 It took 11 to 38 s, and Kobalt was not the cause: 45 of the load generators' 55 CPU-seconds were the
