@@ -10,6 +10,10 @@ namespace {
 
 /// A commit waits for at most one part.
 constexpr std::size_t kPartBytes = 256 * kKiB;
+/// All witnesses shorten their archives at the same time, which would occupy the leader for
+/// seconds. So such a copy pauses at a change, until this many bytes of changes have followed its
+/// last part.
+constexpr std::size_t kChangeBytesPerPart = kPartBytes / 4;
 constexpr std::uint64_t kMinChangeBytes = 64 * kKiB;
 
 /// A disk that reports an archive's size without its commit is full, but has space for a new copy.
@@ -50,6 +54,10 @@ std::optional<proto::ArchiveOrder> ArchiveFeed::build_order(
   if (!copy_ || copy_->copy_id != report.copy_id() || copy_->size_bytes != report.copy_bytes() ||
       copy_->disk_id != disk_id || !changes.has_changes_after(copy_->sequence)) {
     copy_ = {source_.loop.generate_random() | 1U, disk_id, source_.state.get_sequence()};
+  } else if (const std::size_t change_bytes = changes.count_bytes_after(copy_->sequence);
+             disk != nullptr && missing_bytes == 0 && change_bytes > 0 &&
+             change_bytes < kChangeBytesPerPart) {
+    return std::nullopt;
   }
   return continue_copy();
 }

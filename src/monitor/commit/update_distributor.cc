@@ -23,9 +23,9 @@ constexpr Duration kPushIntervalPerServer = std::chrono::microseconds(100);
 constexpr Duration kLayerPushIntervalPerServer = std::chrono::microseconds(500);
 /// No I/O waits for a ready snapshot's push.
 constexpr Duration kSnapshotPushIntervalPerServer = std::chrono::milliseconds(2);
-/// From this many servers on, a server's next heartbeat precedes the end of that interval. So only
-/// the first snapshot of a series is pushed.
-constexpr std::size_t kMinServerCountForSinglePush = 250;
+/// From this many servers on, a server's next heartbeat is about as early, and does not occupy all
+/// servers at once. So only the first snapshot of a series is pushed.
+constexpr std::size_t kMinServerCountForSinglePush = 100;
 
 }  // namespace
 

@@ -91,10 +91,10 @@ class UpdateDistributorTest : public MonitorFixture {
 };
 
 TEST_F(UpdateDistributorTest, PushesTheLastSnapshotOfASeriesInASmallCluster) {
-  start_cluster(100);
+  start_cluster(50);
   edit_volume_repeatedly(40, add_ready_snapshot);
   EXPECT_EQ(table.get_first_mutable_layer(1), 40);
-  EXPECT_LE(push_count, 12);
+  EXPECT_LE(push_count, 22);
 }
 
 TEST_F(UpdateDistributorTest, PushesOnlyTheFirstSnapshotOfASeriesInALargeCluster) {
