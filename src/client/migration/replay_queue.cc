@@ -43,7 +43,7 @@ Callback<T> ReplayQueue::make_completion(OperationIterator operation) {
   };
 }
 
-void ReplayQueue::start_operation(Volume& volume, Operation operation) {
+void ReplayQueue::start_operation(Volume& volume, Operation&& operation) {
   operation.sequence = ++last_sequence_;
   if (overlaps_earlier_write(operation, waiting_.end())) {
     hold_operation(std::move(operation));
@@ -56,7 +56,7 @@ void ReplayQueue::start_operation(Volume& volume, Operation operation) {
   run_operation(volume, free_, free_.begin());
 }
 
-void ReplayQueue::hold_operation(Operation operation) {
+void ReplayQueue::hold_operation(Operation&& operation) {
   operation.sequence = ++last_sequence_;
   waiting_.push_back(std::move(operation));
 }

@@ -68,8 +68,8 @@ class ReplayQueue {
       : fence_handler_(std::move(fence_handler)), progress_handler_(std::move(progress_handler)) {}
 
   /// `volume` must run no callback after this object is destroyed.
-  void start_operation(Volume& volume, Operation operation);
-  void hold_operation(Operation operation);
+  void start_operation(Volume& volume, Operation&& operation);
+  void hold_operation(Operation&& operation);
   /// Starts the waiting operations, except for the writes unless `may_write`. Returns whether a
   /// write waits for its liveness check.
   bool start_waiting_operations(Volume& volume, bool may_write);

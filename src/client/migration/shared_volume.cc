@@ -147,7 +147,7 @@ void SharedVolume::suspend_volume(Callback<void> callback) {
   request_detach(true, std::move(callback));
 }
 
-void SharedVolume::submit_operation(ReplayQueue::Operation operation) {
+void SharedVolume::submit_operation(ReplayQueue::Operation&& operation) {
   operation.cancellation_check = std::exchange(cancellation_check_, nullptr);
   operation.liveness_check = std::exchange(liveness_check_, nullptr);
   if (state_ == State::kHolding && !final_error_ && !is_fence_unresolved() &&

@@ -83,7 +83,7 @@ class SharedVolume final : public Volume {
     kDetached
   };
 
-  void submit_operation(ReplayQueue::Operation operation);
+  void submit_operation(ReplayQueue::Operation&& operation);
   bool handle_fenced_operation();
   void request_detach(bool keeps_holder, Callback<void> callback);
 
