@@ -20,6 +20,10 @@ constexpr Duration kMaxIdleServerDelay = std::chrono::milliseconds(4);
 constexpr int kAverageWeight = 16;
 /// A read goes to another site only if that is expected to save more than this.
 constexpr Duration kOtherSitePenalty = std::chrono::milliseconds(1);
+/// A read saves both ends their system calls and a wake-up by joining the batch's other requests to
+/// a server. It accepts this much more pending work there, unless slow disks make that too costly.
+constexpr std::uint32_t kBatchingWork = 4;
+constexpr Duration kMaxBatchingDelay = std::chrono::milliseconds(1);
 
 /// `copy_count` is the number of times that each piece passes through `window`.
 std::uint64_t compute_piece_bytes(const CongestionWindow& window, std::uint64_t copy_count) {
@@ -50,6 +54,16 @@ void ClusterModel::update_sites() {
     is_in_other_site_.resize(std::size_t{server_id} + 1);
     is_in_other_site_[server_id] = entry.site != tuning_.site;
   }
+}
+
+bool ClusterModel::add_to_batch(ServerHealth& health) {
+  health.set_batch_index(batch_index_);
+  return std::exchange(is_batch_empty_, false);
+}
+
+void ClusterModel::end_batch() {
+  ++batch_index_;
+  is_batch_empty_ = true;
 }
 
 void ClusterModel::record_success(ServerHealth& health, const RequestRecord& request,
@@ -126,17 +140,21 @@ MemberMask ClusterModel::select_fastest(const ReplicaSet& replica_set, MemberMas
   // A light load that breaks ties by this client's own order stays on few servers, which then need
   // no wake-up, while the load of many clients spreads evenly.
   const auto get_rank = [&](std::size_t member_index) {
-    return Random::mix_bits(rank_seed_ + replica_set.get_server_id(member_index));
+    const ServerId server_id = replica_set.get_server_id(member_index);
+    return std::pair(!is_in_batch(get_health(server_id)), Random::mix_bits(rank_seed_ + server_id));
   };
+  const Duration work_latency = work_latency_ + Duration(1);
+  const Duration batching_delay = std::min(kBatchingWork * work_latency, kMaxBatchingDelay);
   std::size_t best_index = 0;
   Duration best_latency = Duration::max();
   replica_set.visit_members(candidates, [&](std::size_t member_index, ServerId server_id) {
     const ServerHealth& health = get_health(server_id);
     const bool is_in_other_site =
         server_id < is_in_other_site_.size() && is_in_other_site_[server_id];
+    const Duration queue_delay = (health.get_pending_work() * work_latency) -
+                                 (is_in_batch(health) ? batching_delay : Duration());
     const Duration latency = (is_in_other_site ? kOtherSitePenalty : Duration()) +
-                             health.get_distance(now) +
-                             health.get_pending_work() * (work_latency_ + Duration(1));
+                             health.get_distance(now) + std::max(queue_delay, Duration());
     if (latency < best_latency ||
         (latency == best_latency && get_rank(member_index) < get_rank(best_index))) {
       best_index = member_index;

@@ -73,6 +73,11 @@ class ClusterModel {
   /// Returns a moving average of the lowest round trips to the servers in use.
   [[nodiscard]] const Duration& get_base_round_trip() const { return base_round_trip_; }
 
+  /// A *batch* is the requests of one loop iteration, which need one send call per server. Returns
+  /// true if the request starts a batch. The caller must then defer a call of end_batch.
+  bool add_to_batch(ServerHealth& health);
+  void end_batch();
+
   /// See ServerHealth::record_success.
   void record_success(ServerHealth& health, const RequestRecord& request, Duration server_time,
                       TimePoint now);
@@ -86,7 +91,8 @@ class ClusterModel {
   /// `replica_set`, because every quorum includes a server with a long queue.
   [[nodiscard]] bool is_every_quorum_backlogged(const ReplicaSet& replica_set, Duration wait_time,
                                                 TimePoint now);
-  /// Returns the one of the nonempty `candidates` that is expected to answer a read first.
+  /// Returns the one of the nonempty `candidates` that is expected to answer a read first, or
+  /// one that is nearly as fast and already in the batch.
   [[nodiscard]] MemberMask select_fastest(const ReplicaSet& replica_set, MemberMask candidates,
                                           TimePoint now);
 
@@ -97,9 +103,14 @@ class ClusterModel {
 
  private:
   ServerHealth& add_server(ServerId server_id);
+  [[nodiscard]] bool is_in_batch(const ServerHealth& health) const {
+    return health.get_batch_index() == batch_index_;
+  }
 
   ClientTuning tuning_;
   std::uint64_t rank_seed_;
+  std::uint64_t batch_index_ = 1;
+  bool is_batch_empty_ = true;
   std::optional<std::uint64_t> founding_id_;
   MapHistory map_history_;
   MemberHistory member_history_{map_history_};

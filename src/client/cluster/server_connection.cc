@@ -107,6 +107,9 @@ void ServerConnection::transmit_request(PendingRequest& request, MethodId method
                                         Message message, TimePoint now) {
   request.endpoint = &start_request();
   request.record.send_time = now;
+  if (cluster_.add_to_batch(health_)) {
+    loop_.defer_task(lifetime_.guard([this] { cluster_.end_batch(); }));
+  }
   if (request.window_bytes > 0) {
     const Direction direction = request.record.direction;
     health_.get_window(direction).record_usage(windows_[direction].get_used_bytes());

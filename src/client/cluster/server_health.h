@@ -61,6 +61,10 @@ class ServerHealth {
   }
   void remove_request(const RequestRecord& request, TimePoint now);
 
+  /// The ClusterModel's batch that last had a request for this server, or 0.
+  [[nodiscard]] std::uint64_t get_batch_index() const { return batch_index_; }
+  void set_batch_index(std::uint64_t batch_index) { batch_index_ = batch_index; }
+
   /// `server_time` is the part of the round trip that the server reports as its own. If
   /// `is_base_suspect`, the lowest round trip is forgotten within seconds instead of minutes.
   DelaySample record_success(const RequestRecord& request, Duration server_time,
@@ -141,6 +145,7 @@ class ServerHealth {
   bool is_probe_pending_ = false;
   std::uint32_t pending_work_ = 0;
   std::uint32_t pending_read_count_ = 0;
+  std::uint64_t batch_index_ = 0;
   /// The server is silent from this time on. kNever unless a probe is pending.
   TimePoint silence_time_ = kNever;
   TimePoint avoidance_end_ = TimePoint::min();
