@@ -9,7 +9,10 @@
 #include <intel-ipsec-mb.h>
 #endif
 
+#include <algorithm>
+
 #include "base/check.h"
+#include "base/types.h"
 #include "security/openssl_pointer.h"
 
 namespace kobalt {
@@ -82,10 +85,17 @@ class VaesCipher final : public RecordCipher {
     gcm_context_data state{};
     IMB_AES128_GCM_INIT(manager_, &key_, &state, to_octets(nonce.data()), to_octets(header.data()),
                         header.size());
-    for (const ByteSpan piece : pieces) {
-      IMB_AES128_GCM_ENC_UPDATE(manager_, &key_, &state, to_octets(output), to_octets(piece.data()),
-                                piece.size());
-      output += piece.size();
+    for (ByteSpan piece : pieces) {
+      const bool is_long = piece.size() > kBlockBytes;
+      while (!piece.empty()) {
+        const std::size_t size_bytes =
+            is_long ? std::min(kPrefetchStepBytes, piece.size()) : piece.size();
+        prefetch_output(output, is_long ? size_bytes : 0);
+        IMB_AES128_GCM_ENC_UPDATE(manager_, &key_, &state, to_octets(output),
+                                  to_octets(piece.data()), size_bytes);
+        output += size_bytes;
+        piece = piece.subspan(size_bytes);
+      }
     }
     IMB_AES128_GCM_ENC_FINALIZE(manager_, &key_, &state, to_octets(output), kTagBytes);
   }
@@ -101,6 +111,9 @@ class VaesCipher final : public RecordCipher {
   }
 
  private:
+  /// Twice what the library's main loop processes at once.
+  static constexpr std::size_t kPrefetchStepBytes = 1536;
+
   /// The GCM functions only read their addresses from the manager, so all threads share one.
   static const IMB_MGR* get_manager() {
     static const IMB_MGR* const kManager = [] {
@@ -126,9 +139,14 @@ std::unique_ptr<RecordCipher> create_openssl_cipher(const RecordCipher::Key& key
 
 std::unique_ptr<RecordCipher> create_fastest_cipher(const RecordCipher::Key& key) {
 #ifdef __x86_64__
-  static const bool kHasVaes = (imb_get_feature_flags() & IMB_FEATURE_VAES) != 0;
-  if (kHasVaes) {
+  constexpr std::uint64_t kRequiredFeatures = IMB_FEATURE_VAES | IMB_FEATURE_AVX512_SKX;
+  static const bool kHasWideVaes =
+      (imb_get_feature_flags() & kRequiredFeatures) == kRequiredFeatures;
+  if (kHasWideVaes) {
     return std::make_unique<VaesCipher>(key);
+  }
+  if (auto cipher = create_avx2_cipher(key)) {
+    return cipher;
   }
 #endif
   return create_openssl_cipher(key);

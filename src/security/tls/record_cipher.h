@@ -26,10 +26,26 @@ class RecordCipher {
                                             ByteSpan ciphertext, std::byte* output) = 0;
 };
 
+/// Fetches the memory that a cipher will write 4 KiB after `output`. A cipher that stores to
+/// uncached memory otherwise waits for each cache line.
+inline void prefetch_output(const std::byte* output, std::size_t size_bytes) {
+  constexpr std::size_t kCacheLineBytes = 64;
+  constexpr std::size_t kDistanceBytes = 4096;
+  for (std::size_t offset = 0; offset < size_bytes; offset += kCacheLineBytes) {
+    __builtin_prefetch(output + kDistanceBytes + offset, /*rw=*/0, /*locality=*/2);
+  }
+}
+
 std::unique_ptr<RecordCipher> create_openssl_cipher(const RecordCipher::Key& key);
 
-/// Uses libipsec-mb on a processor with VAES, for which OpenSSL 3.0 has no code, and otherwise
-/// OpenSSL. See journal/tls-record-layer.md.
+#ifdef __x86_64__
+/// Returns null unless the processor has AVX2, VAES and VPCLMULQDQ. No library of Debian 12 uses
+/// them without AVX-512 (journal/cost-per-byte.md).
+std::unique_ptr<RecordCipher> create_avx2_cipher(const RecordCipher::Key& key);
+#endif
+
+/// OpenSSL 3.0 has no code for VAES. With that this uses libipsec-mb if the processor has AVX-512,
+/// and otherwise create_avx2_cipher. See journal/tls-record-layer.md.
 std::unique_ptr<RecordCipher> create_fastest_cipher(const RecordCipher::Key& key);
 
 }  // namespace kobalt
