@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/adaptive_mutex.h"
+#include "base/huge_pages.h"
 #include "base/types.h"
 
 namespace kobalt {
@@ -39,7 +40,6 @@ constexpr std::size_t kCachedSmallEntryCount = 256;
 constexpr std::size_t kSharedBytesPerSmallClass = std::size_t{512} << 10;
 /// Trimming returns the pages of these to the kernel, which free does only at the end of the heap.
 constexpr std::size_t kMinReturnedBytes = std::size_t{64} << 10;
-constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
 /// The first slab is resident from the start and never unmapped, so ordinary bursts neither wait
 /// for the kernel to find a huge page nor change the process's size.
 constexpr std::size_t kReservedSlabBytes = 8 * kHugePageBytes;
@@ -55,23 +55,6 @@ constexpr std::size_t get_class_bytes(std::uint32_t size_class) {
 constexpr std::size_t get_cache_capacity(std::uint32_t size_class) {
   return get_class_bytes(size_class) <= kBlockBytes ? kCachedSmallEntryCount
                                                     : kCachedBytesPerClass >> size_class;
-}
-
-/// Returns memory that is aligned to a huge page. `size_bytes` is a multiple of that.
-std::shared_ptr<std::byte> map_huge_pages(std::size_t size_bytes) {
-  const std::size_t mapped_bytes = size_bytes + kHugePageBytes;
-  void* mapping =
-      ::mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (mapping == MAP_FAILED) {
-    throw std::bad_alloc();
-  }
-  void* memory = mapping;
-  std::size_t remaining_bytes = mapped_bytes;
-  std::align(kHugePageBytes, size_bytes, memory, remaining_bytes);
-  // Only a hint: without huge pages the memory is the same, in small ones.
-  ::madvise(memory, size_bytes, MADV_HUGEPAGE);
-  return {static_cast<std::byte*>(memory),
-          [mapping, mapped_bytes](std::byte*) { ::munmap(mapping, mapped_bytes); }};
 }
 
 }  // namespace

@@ -25,6 +25,7 @@
 #include "io/linux_event_loop.h"
 #include "io/polling_policy.h"
 #include "io/socket_address.h"
+#include "io/splice_sender.h"
 #include "io/timer.h"
 #include "metrics/metrics_endpoint.h"
 #include "protocol/messages/gateway_methods.h"
@@ -222,6 +223,7 @@ Result<void> run_gateway(const Arguments& arguments) {
   if (!config) {
     return forward_error(config);
   }
+  SpliceSender::enable_pools();
   if (!is_valid_label(arguments.site)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--site needs at most {} bytes of UTF-8, without control characters",

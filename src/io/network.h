@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <string>
 
@@ -8,6 +9,13 @@
 #include "base/result.h"
 
 namespace kobalt {
+
+/// The progress of a StreamHandler that encrypts its output, in bytes of plaintext.
+struct OutputPosition {
+  /// Since the start of the stream.
+  std::uint64_t produced_bytes = 0;
+  std::size_t pending_bytes = 0;
+};
 
 /// Receives the events of one Stream. It may destroy the stream inside any of these calls.
 class StreamHandler {
@@ -27,6 +35,8 @@ class StreamHandler {
   /// Follows Stream::request_output. Writes the next bytes to send to `space`, which has at least
   /// kOutputSpaceBytes, and returns their size. Must neither use nor destroy the stream.
   virtual std::size_t produce_output(std::span<std::byte> /*space*/) { return 0; }
+  /// With this, the stream may leave large output in its memory until Stream::confirm_receipt.
+  [[nodiscard]] virtual OutputPosition get_output_position() const { return {}; }
   /// The connection failed or the peer closed it. No event follows.
   virtual void handle_close(const Error& error) = 0;
   /// The send queue became empty.
@@ -49,6 +59,9 @@ class Stream {
   /// a send, so that its bytes are still in the processor's cache. handle_drain follows when they
   /// are sent. Returns false if the stream does not support that.
   virtual bool request_output() { return false; }
+  /// States that the peer has read the first `position` bytes of the stream, as its reply proves.
+  /// Those of produce_output count as in OutputPosition.
+  virtual void confirm_receipt(std::uint64_t /*position*/) {}
   /// Sends `bytes` at once if nothing is queued and the operating system accepts them, and
   /// otherwise drops them. Only the stream's destruction may follow. The handler is not called.
   virtual void send_final_bytes(ByteSpan /*bytes*/) {}

@@ -8,9 +8,13 @@
 namespace kobalt {
 
 SocketNetwork::SocketNetwork(LinuxEventLoop& loop)
-    : loop_(loop), resolver_(std::make_shared<NameResolver>(loop, [](const std::string& address) {
-        return resolve_address(address, NameLookup::kAllowed);
-      })) {}
+    : loop_(loop),
+      resolver_(std::make_shared<NameResolver>(loop,
+                                               [](const std::string& address) {
+                                                 return resolve_address(address,
+                                                                        NameLookup::kAllowed);
+                                               })),
+      splice_pool_(SpliceSender::create_pool(loop)) {}
 
 Result<std::unique_ptr<Listener>> SocketNetwork::listen(const std::string& address,
                                                         AcceptHandler handler) {
@@ -32,7 +36,7 @@ std::unique_ptr<Stream> SocketNetwork::connect(const std::string& address) {
     receive_buffer_ = Buffer::allocate_zeroed(StreamHandler::kOutputSpaceBytes);
   }
   auto stream = std::make_unique<SocketStream>(loop_, receive_buffer_);
-  stream->start_connecting(address, *resolver_);
+  stream->start_connecting(address, *resolver_, splice_pool_);
   return stream;
 }
 

@@ -9,6 +9,7 @@
 namespace kobalt {
 
 class NameResolver;
+class SplicePool;
 
 /// The Network of a real process: TCP and Unix sockets.
 class SocketNetwork final : public Network {
@@ -29,6 +30,7 @@ class SocketNetwork final : public Network {
   /// Shared by all streams, so that it stays in the CPU cache and an idle stream holds no buffer.
   Buffer receive_buffer_;
   std::shared_ptr<NameResolver> resolver_;
+  std::shared_ptr<SplicePool> splice_pool_;
 };
 
 }  // namespace kobalt

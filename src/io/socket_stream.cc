@@ -77,7 +77,9 @@ SocketStream::SocketStream(LinuxEventLoop& loop, Buffer receive_buffer)
       loop_(loop),
       receive_buffer_(std::move(receive_buffer)) {}
 
-void SocketStream::start_connecting(const std::string& address, NameResolver& resolver) {
+void SocketStream::start_connecting(const std::string& address, NameResolver& resolver,
+                                    std::shared_ptr<SplicePool> splice_pool) {
+  splice_sender_ = std::make_unique<SpliceSender>(std::move(splice_pool));
   const Result<SocketAddress> numeric = resolve_address(address, NameLookup::kForbidden);
   if (numeric || numeric.error().code != ErrorCode::kNotFound) {
     connect_socket(numeric);
@@ -125,6 +127,12 @@ bool SocketStream::request_output() {
     schedule_flush();
   }
   return true;
+}
+
+void SocketStream::confirm_receipt(std::uint64_t position) {
+  if (splice_sender_ != nullptr) {
+    splice_sender_->confirm_receipt(position);
+  }
 }
 
 void SocketStream::send_final_bytes(ByteSpan bytes) {
@@ -206,10 +214,19 @@ bool SocketStream::send_queued_bytes() {
 bool SocketStream::send_produced_bytes() {
   is_output_requested_ = false;
   const ScratchBuffer scratch(receive_buffer_);
-  const std::span<std::byte> space = scratch.get_buffer().get_span();
+  const bool is_large =
+      splice_sender_ != nullptr &&
+      handler_->get_output_position().pending_bytes >= SpliceSender::kMinOutputBytes;
+  const auto region = is_large ? splice_sender_->acquire_region() : std::span<std::byte>();
+  const std::span<std::byte> space = region.empty() ? scratch.get_buffer().get_span() : region;
   const ByteSpan bytes = space.first(handler_->produce_output(space));
-  const ssize_t sent_bytes =
-      bytes.empty() ? 0 : ::send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  ssize_t sent_bytes = 0;
+  if (!region.empty()) {
+    sent_bytes = splice_sender_->send_region(get_descriptor(), bytes.size(),
+                                             handler_->get_output_position().produced_bytes);
+  } else if (!bytes.empty()) {
+    sent_bytes = ::send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  }
   if (sent_bytes < 0 && !is_transient(errno)) {
     return handle_send_failure();
   }

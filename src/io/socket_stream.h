@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <utility>
 
@@ -11,6 +12,7 @@
 #include "io/network.h"
 #include "io/send_queue.h"
 #include "io/socket_address.h"
+#include "io/splice_sender.h"
 
 namespace kobalt {
 
@@ -29,7 +31,8 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   SocketStream(LinuxEventLoop& loop, Buffer receive_buffer);
 
   // Call one of these two, once. A failure arrives as handle_close.
-  void start_connecting(const std::string& address, NameResolver& resolver);
+  void start_connecting(const std::string& address, NameResolver& resolver,
+                        std::shared_ptr<SplicePool> splice_pool);
   void adopt_socket(FileDescriptor socket);
 
   /// After a failed send, the bytes that have arrived are still delivered before handle_close.
@@ -47,6 +50,7 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   void send_bytes(ByteSpan bytes) override;
   void send_buffer(Buffer buffer) override;
   bool request_output() override;
+  void confirm_receipt(std::uint64_t position) override;
   void send_final_bytes(ByteSpan bytes) override;
   [[nodiscard]] std::size_t get_queued_bytes() const override { return queue_.get_size_bytes(); }
   void set_receive_paused(bool is_paused) override;
@@ -97,6 +101,8 @@ class SocketStream final : public Stream, private DescriptorWatcher {
   Task other_sender_handler_;
   absl::AnyInvocable<std::size_t()> get_receive_limit_;
   SendQueue queue_;
+  /// Null for an accepted connection, whose peer sends no replies.
+  std::unique_ptr<SpliceSender> splice_sender_;
   Lifetime lifetime_;
 };
 

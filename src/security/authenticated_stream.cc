@@ -49,6 +49,12 @@ void AuthenticatedStream::send_buffer(Buffer buffer) {
   }
 }
 
+void AuthenticatedStream::confirm_receipt(std::uint64_t position) {
+  if (tls_ != nullptr) {
+    tls_->confirm_receipt(position);
+  }
+}
+
 std::size_t AuthenticatedStream::get_queued_bytes() const {
   return output_ != nullptr ? output_->get_queued_bytes() : unsent_bytes_;
 }

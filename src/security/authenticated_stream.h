@@ -45,6 +45,7 @@ class AuthenticatedStream final : public Stream, private StreamHandler {
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
   void send_bytes(ByteSpan bytes) override;
   void send_buffer(Buffer buffer) override;
+  void confirm_receipt(std::uint64_t position) override;
   [[nodiscard]] std::size_t get_queued_bytes() const override;
   void set_receive_paused(bool is_paused) override { transport_->set_receive_paused(is_paused); }
   [[nodiscard]] bool is_peer_closed() const override { return transport_->is_peer_closed(); }

@@ -24,7 +24,9 @@ FrameStream::FrameStream(const RpcContext& context, std::unique_ptr<Stream> stre
 }
 
 void FrameStream::send_frame(const FrameHeader& header, Message message) {
-  stream_->send_bytes(encode_frame_header(header, message, version_));
+  const EncodedFrameHeader encoded_header = encode_frame_header(header, message, version_);
+  send_position_ += encoded_header.size() + message.metadata.size() + message.data.size();
+  stream_->send_bytes(encoded_header);
   if (!message.metadata.empty()) {
     stream_->send_bytes(message.metadata);
   }

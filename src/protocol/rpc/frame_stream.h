@@ -33,6 +33,10 @@ class FrameStream final : private StreamHandler {
 
   /// `message` must pass validate_message_size.
   void send_frame(const FrameHeader& header, Message message);
+  /// Returns the position in the stream at which the last sent frame ends.
+  [[nodiscard]] std::uint64_t get_send_position() const { return send_position_; }
+  /// See Stream::confirm_receipt.
+  void confirm_receipt(std::uint64_t position) { stream_->confirm_receipt(position); }
 
   void set_handler(FrameHandler& handler) { handler_ = &handler; }
 
@@ -87,6 +91,7 @@ class FrameStream final : private StreamHandler {
   /// The `request_count_` at which an overloaded connection yields to the loop.
   std::size_t batch_end_count_ = 0;
   TimePoint last_receive_time_ = TimePoint::min();
+  std::uint64_t send_position_ = sizeof(Handshake);
   Handshake peer_handshake_{};
   std::size_t handshake_filled_bytes_ = 0;
   FrameDecoder decoder_;

@@ -5,28 +5,28 @@
 
 namespace kobalt {
 
-std::uint64_t RequestTable::add_request(TimePoint deadline, Callback<Message> callback) {
+RequestTable::Request& RequestTable::add_request(TimePoint deadline, Callback<Message> callback) {
   const std::size_t index = slots_.acquire_slot();
   KOBALT_CHECK(index < kCapacity);
-  Slot& slot = slots_[index];
+  Request& slot = slots_[index];
   slot.request_id = (++last_sequence_ * kCapacity) + index;
   slot.deadline = deadline;
   slot.callback = std::move(callback);
-  return slot.request_id;
+  return slot;
 }
 
-Callback<Message> RequestTable::take_request(std::uint64_t request_id) {
+RequestTable::Request RequestTable::take_request(std::uint64_t request_id) {
   const std::size_t index = request_id % kCapacity;
   if (request_id == 0 || index >= slots_.get_slots().size() ||
       slots_[index].request_id != request_id) {
     return {};
   }
-  return slots_.take_value(index).callback;
+  return slots_.take_value(index);
 }
 
 std::vector<Callback<Message>> RequestTable::take_expired_requests(TimePoint time) {
   std::vector<std::uint64_t> request_ids;
-  for (const Slot& slot : slots_.get_slots()) {
+  for (const Request& slot : slots_.get_slots()) {
     if (slot.request_id != 0 && slot.deadline <= time) {
       request_ids.push_back(slot.request_id);
     }
@@ -35,15 +35,15 @@ std::vector<Callback<Message>> RequestTable::take_expired_requests(TimePoint tim
   std::vector<Callback<Message>> callbacks;
   callbacks.reserve(request_ids.size());
   for (const std::uint64_t request_id : request_ids) {
-    callbacks.push_back(take_request(request_id));
+    callbacks.push_back(take_request(request_id).callback);
   }
   return callbacks;
 }
 
 TimePoint RequestTable::find_earliest_deadline() const {
-  const std::vector<Slot>& slots = slots_.get_slots();
+  const std::vector<Request>& slots = slots_.get_slots();
   return slots.empty() ? TimePoint::max()
-                       : std::ranges::min_element(slots, {}, &Slot::deadline)->deadline;
+                       : std::ranges::min_element(slots, {}, &Request::deadline)->deadline;
 }
 
 }  // namespace kobalt

@@ -17,11 +17,21 @@ class RequestTable {
  public:
   static constexpr std::size_t kCapacity = 65536;
 
-  /// Returns an id higher than all earlier ones. Requires get_count() < kCapacity.
-  std::uint64_t add_request(TimePoint deadline, Callback<Message> callback);
+  struct Request {
+    /// 0 if the slot is free.
+    std::uint64_t request_id = 0;
+    TimePoint deadline = TimePoint::max();
+    /// The caller sets it to FrameStream::get_send_position after the request.
+    std::uint64_t end_position = 0;
+    Callback<Message> callback;
+  };
 
-  /// Removes a request. Returns an empty callback if there is none with this id.
-  Callback<Message> take_request(std::uint64_t request_id);
+  /// Assigns an id higher than all earlier ones. Requires get_count() < kCapacity.
+  /// The reference is valid until the next call.
+  Request& add_request(TimePoint deadline, Callback<Message> callback);
+
+  /// Removes a request. The result has an empty callback if there is none with this id.
+  Request take_request(std::uint64_t request_id);
 
   /// Removes the requests whose deadline is at most `time`, and returns them oldest first.
   std::vector<Callback<Message>> take_expired_requests(TimePoint time);
@@ -31,14 +41,7 @@ class RequestTable {
   [[nodiscard]] std::size_t get_count() const { return slots_.get_used_count(); }
 
  private:
-  struct Slot {
-    /// 0 if the slot is free.
-    std::uint64_t request_id = 0;
-    TimePoint deadline = TimePoint::max();
-    Callback<Message> callback;
-  };
-
-  SlotTable<Slot> slots_;
+  SlotTable<Request> slots_;
   std::uint64_t last_sequence_ = 0;
 };
 

@@ -50,8 +50,10 @@ void RpcChannel::send_request(MethodId method_id, Message request, Duration time
     is_replacement_ = false;
     wait_start_time_ = now;
   }
-  const std::uint64_t request_id = requests_.add_request(now + timeout, std::move(callback));
-  stream_->send_frame({FrameType::kRequest, method_id, request_id, timeout}, std::move(request));
+  RequestTable::Request& entry = requests_.add_request(now + timeout, std::move(callback));
+  stream_->send_frame({FrameType::kRequest, method_id, entry.request_id, timeout},
+                      std::move(request));
+  entry.end_position = stream_->get_send_position();
   if (std::exchange(is_idle_, false)) {
     // A step of the clock may have passed check_time_ although the idle timer is still pending.
     check_timer_.cancel();
@@ -173,10 +175,13 @@ void RpcChannel::handle_frame(Frame& frame) {
     return;
   }
   reconnect_delay_ = Duration::zero();
-  Callback<Message> callback = requests_.take_request(header.request_id);
+  RequestTable::Request request = requests_.take_request(header.request_id);
+  Callback<Message>& callback = request.callback;
   if (!callback) {
     return;  // The request has timed out.
   }
+  // A server reads the whole frame before it replies, also if it discards the body.
+  stream_->confirm_receipt(request.end_position);
   if (header.type == FrameType::kReply) {
     frame.message.server_time = header.duration;
     callback(std::move(frame.message));

@@ -36,11 +36,13 @@ TlsStream::~TlsStream() {
 }
 
 void TlsStream::send_bytes(ByteSpan bytes) {
+  submitted_bytes_ += bytes.size();
   plaintext_.append_bytes(bytes);
   schedule_flush();
 }
 
 void TlsStream::send_buffer(Buffer buffer) {
+  submitted_bytes_ += buffer.size();
   plaintext_.append_buffer(std::move(buffer));
   schedule_flush();
 }

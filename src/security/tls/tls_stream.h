@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <string>
 
@@ -29,6 +30,7 @@ class TlsStream final : public Stream, public StreamHandler {
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
   void send_bytes(ByteSpan bytes) override;
   void send_buffer(Buffer buffer) override;
+  void confirm_receipt(std::uint64_t position) override { transport_.confirm_receipt(position); }
   [[nodiscard]] std::size_t get_queued_bytes() const override {
     return plaintext_.get_size_bytes() + transport_.get_queued_bytes();
   }
@@ -37,6 +39,9 @@ class TlsStream final : public Stream, public StreamHandler {
 
   void handle_bytes(ByteSpan bytes) override;
   std::size_t produce_output(std::span<std::byte> space) override;
+  [[nodiscard]] OutputPosition get_output_position() const override {
+    return {submitted_bytes_ - plaintext_.get_size_bytes(), plaintext_.get_size_bytes()};
+  }
   void handle_close(const Error& error) override;
   void handle_drain() override;
 
@@ -62,6 +67,7 @@ class TlsStream final : public Stream, public StreamHandler {
   bool is_flush_scheduled_ = false;
   bool is_closed_ = false;
   SendQueue plaintext_;
+  std::uint64_t submitted_bytes_ = 0;
   Lifetime lifetime_;
 };
 
