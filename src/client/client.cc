@@ -49,6 +49,8 @@ Client::Client(const RpcContext& context, ClientOptions options)
       attacher_(
           std::make_unique<Attacher>(*context_, std::move(options.holder_name), options.lock_id)) {
   context_->holder_name = attacher_->get_holder_name();
+  context_->servers.get_cluster().get_saturation_detector().set_source(
+      options.thread.read_busy_time);
   if (options.group != nullptr) {
     context_->shard_host.emplace(*options.group, std::move(options.thread), context_->operations,
                                  context_->servers);

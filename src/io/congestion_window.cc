@@ -46,6 +46,9 @@ void CongestionWindow::record_delay(const DelaySample& sample, TimePoint now) {
   const bool is_draining = peak_bytes_ > 2 * capacity_bytes_ + kMaxOvershootBytes;
   has_queue_ = delay >= target / 2 && !(is_draining && delay > target);
   has_long_queue_ = delay > kLongQueueMultiplier * target;
+  const std::uint64_t floor_bytes =
+      std::min({sample.min_capacity_bytes, max_bytes_,
+                capacity_bytes_ + (capacity_bytes_ / kFastIncreaseDivisor)});
   if (delay > target) {
     if (lasting_delay > target) {
       const double ratio = convert_to_seconds(target + sample.base_delay) /
@@ -58,6 +61,7 @@ void CongestionWindow::record_delay(const DelaySample& sample, TimePoint now) {
     capacity_bytes_ =
         std::min(capacity_bytes_ + std::max(fast_bytes, kAdditiveIncreaseBytes), max_bytes_);
   }
+  capacity_bytes_ = std::max(capacity_bytes_, floor_bytes);
   start_round(now);
 }
 

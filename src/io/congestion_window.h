@@ -15,6 +15,8 @@ struct DelaySample {
   Duration base_delay{};
   /// The remainder.
   Duration queueing_delay{};
+  /// A capacity that the sender knows the link to sustain, whatever the delay.
+  std::uint64_t min_capacity_bytes = 0;
 };
 
 /// The bytes that may be in flight over a link, such that the link is busy and its queue stays near

@@ -11,6 +11,9 @@ namespace {
 
 constexpr Duration kLinkTargetDelay = std::chrono::microseconds(1500);
 constexpr std::uint64_t kMaxLinkWindowBytes = 256U << 20;
+/// Delays reduce no window of a saturated thread below these, which hold several unsplit requests.
+constexpr std::uint64_t kSaturatedLinkWindowBytes = 4U << 20;
+constexpr std::uint64_t kSaturatedServerWindowBytes = 2U << 20;
 constexpr std::uint64_t kPiecesPerWindow = 4;
 constexpr std::uint64_t kMinPieceBytes = 64U << 10;
 constexpr int kQueueTimeDivisor = 16;
@@ -80,7 +83,11 @@ void ClusterModel::record_success(ServerHealth& health, const RequestRecord& req
     // server's fair queue, and leave other disks idle.
     DelaySample discounted = sample;
     discounted.queueing_delay -= server_time / kQueueTimeDivisor;
+    saturation_.update_state(now);
+    const bool is_saturated = saturation_.is_saturated(now);
+    discounted.min_capacity_bytes = is_saturated ? kSaturatedServerWindowBytes : 0;
     server_window.record_delay(discounted, now);
+    discounted.min_capacity_bytes = is_saturated ? kSaturatedLinkWindowBytes : 0;
     link_window.record_delay(discounted, now);
   }
   const Duration work_latency = (server_time + sample.queueing_delay) / request.queue_position;
@@ -166,6 +173,10 @@ MemberMask ClusterModel::select_fastest(const ReplicaSet& replica_set, MemberMas
 
 std::uint32_t ClusterModel::get_piece_bytes(const ReplicaSet& replica_set, Direction direction,
                                             TimePoint now) {
+  // Pieces would cost a saturated thread up to a third of its throughput.
+  if (saturation_.is_saturated(now)) {
+    return kChunkBytes;
+  }
   // A transfer does not wait for its slowest member, so that one does not determine the size.
   std::uint64_t smallest_bytes = kChunkBytes;
   std::uint64_t piece_bytes =

@@ -9,6 +9,7 @@
 #include "client/cluster/forwarding_policy.h"
 #include "client/cluster/member_history.h"
 #include "client/cluster/position_ledger.h"
+#include "client/cluster/saturation_detector.h"
 #include "client/cluster/server_health.h"
 #include "client/quorum/replica_set.h"
 #include "placement/map_history.h"
@@ -53,6 +54,7 @@ class ClusterModel {
   }
 
   [[nodiscard]] ForwardingPolicy& get_forwarding_policy() { return forwarding_policy_; }
+  [[nodiscard]] SaturationDetector& get_saturation_detector() { return saturation_; }
 
   [[nodiscard]] const std::shared_ptr<PositionLedger>& get_ledger() const { return ledger_; }
   /// Returns the ledgers of all Clients that may write this one's volumes, including its own.
@@ -120,6 +122,7 @@ class ClusterModel {
   std::vector<bool> is_in_other_site_;
   PerDirection<CongestionWindow> link_windows_;
   ForwardingPolicy forwarding_policy_;
+  SaturationDetector saturation_;
   std::shared_ptr<PositionLedger> ledger_ = std::make_shared<PositionLedger>();
   std::function<PositionLedger::List()> group_ledger_source_;
   /// The moving average of the latency that one unit of pending work adds. It is common to all

@@ -58,5 +58,55 @@ TEST_F(ReadBatchingTest, OnlyTheFirstRequestStartsABatch) {
   EXPECT_TRUE(cluster.add_to_batch(get_health(1)));
 }
 
+class SaturatedThreadTest : public MachineFixture {
+ protected:
+  SaturatedThreadTest() {
+    cluster.get_saturation_detector().set_source([this] { return busy_time; });
+    for (std::uint32_t index = 0; index < kReplicaCount; ++index) {
+      cluster.record_success(get_health(index), {.submit_time = now, .send_time = now}, {}, now);
+    }
+  }
+
+  /// Completes large reads with a delay far above the windows' targets, for 10 s.
+  void run_delayed_reads(int busy_percent) {
+    constexpr Duration kDelay = 5ms;
+    for (std::uint32_t index = 0; index < 2000; ++index) {
+      const RequestRecord request{.data_bytes = 1U << 20, .submit_time = now, .send_time = now};
+      now += kDelay;
+      busy_time += kDelay * busy_percent / 100;
+      cluster.record_success(get_health(index % kReplicaCount), request, {}, now);
+    }
+  }
+
+  std::uint32_t get_piece_bytes() {
+    return cluster.get_piece_bytes(chunks.locate_chunk(0), Direction::kRead, now);
+  }
+
+  Duration busy_time{};
+  CongestionWindow& link_window = cluster.get_link_window(Direction::kRead);
+  CongestionWindow& server_window = get_health(0).get_window(Direction::kRead);
+};
+
+TEST_F(SaturatedThreadTest, DelayOfAnIdleThreadClosesTheWindows) {
+  run_delayed_reads(60);
+  EXPECT_TRUE(link_window.is_at_minimum());
+  EXPECT_TRUE(server_window.is_at_minimum());
+  EXPECT_EQ(get_piece_bytes(), 64U << 10);
+}
+
+TEST_F(SaturatedThreadTest, ReopensItsWindowsAndSplitsNothing) {
+  run_delayed_reads(0);
+  run_delayed_reads(70);
+  EXPECT_EQ(link_window.get_capacity_bytes(), 4U << 20);
+  EXPECT_EQ(server_window.get_capacity_bytes(), 2U << 20);
+  EXPECT_EQ(get_piece_bytes(), kChunkBytes);
+}
+
+TEST_F(SaturatedThreadTest, SaturationExpiresWithoutReplies) {
+  run_delayed_reads(100);
+  now += 2 * SaturationDetector::kInterval;
+  EXPECT_LT(get_piece_bytes(), kChunkBytes);
+}
+
 }  // namespace
 }  // namespace kobalt
