@@ -1,23 +1,29 @@
 #include "simulation/duplicate_gateways.h"
 
+#include <utility>
+
 #include "simulation/scenario_steps.h"
 
 namespace kobalt {
 
 DuplicateGateways::DuplicateGateways(Simulation& simulation)
     : simulation_(simulation), fleet_(simulation) {
-  GatewayNode& original = fleet_.add_node("gateway", "uuid-1");
-  fleet_.start_gateway(original);
+  fleet_.start_gateway(fleet_.add_node("gateway", "uuid-1"));
+  attach_on_original();
+  fleet_.add_node("gateway", "uuid-2").crash_process();
+  simulation.fleet = &fleet_;
+}
+
+void DuplicateGateways::attach_on_original() {
+  GatewayNode& original = fleet_.get_nodes().front();
   // Only a forced attach succeeds again after its reply was lost.
   std::string address;
-  simulation.cluster.wait_until("the gateway has attached the volume", [&] {
+  simulation_.cluster.wait_until("the gateway has attached the volume", [&] {
     address = fleet_.run_command(original, fleet_.make_attach(proto::ATTACH_FORCE, false));
     return !address.empty();
   });
   client_ = HypervisorFleet::start_client(original, address);
   require_condition(fleet_.try_write(client_), "the original gateway serves its volume");
-  fleet_.add_node("gateway", "uuid-2").crash_process();
-  simulation.fleet = &fleet_;
 }
 
 void DuplicateGateways::verify_exports() {
@@ -26,7 +32,13 @@ void DuplicateGateways::verify_exports() {
     fleet_.start_gateway(node);
   }
   require_condition(!fleet_.get_nodes().back().has_exports(), "the duplicate gets no volume");
-  require_condition(fleet_.try_write(client_), "the original gateway keeps its volume");
+  const bool was_overridden =
+      std::exchange(quorum_override_count_, simulation_.quorum_override_count) !=
+      simulation_.quorum_override_count;
+  if (!fleet_.try_write(client_)) {
+    require_condition(was_overridden, "the original gateway keeps its volume");
+    attach_on_original();
+  }
 }
 
 }  // namespace kobalt

@@ -15,13 +15,17 @@ class DuplicateGateways {
   ~DuplicateGateways() { simulation_.fleet = nullptr; }
 
   /// Requires that the client is still served, and that the duplicate has no volume. The faults
-  /// must have ended.
+  /// must have ended. If an override of the commit quorum has fenced the volume, the operator
+  /// attaches it again.
   void verify_exports();
 
  private:
+  void attach_on_original();
+
   Simulation& simulation_;
   HypervisorFleet fleet_;
   ReconnectingClient client_;
+  int quorum_override_count_ = 0;
 };
 
 }  // namespace kobalt

@@ -67,6 +67,7 @@ void override_quorum_of_wiped_servers(Simulation& simulation) {
   simulation.scheduler.run_for(std::chrono::seconds(15));
   if (!has_quorum_without(read_etcd_state(simulation), simulation.wiped_server_ids)) {
     override_commit_quorum(simulation);
+    ++simulation.quorum_override_count;
   }
 }
 
