@@ -93,6 +93,6 @@ The first four rows are passes that TLS over TCP and the checksums require. They
 if nothing else cost anything. 90,000 IOPS leave 73 µs for the rest, which now takes 164, and in which no function has over 1% of a profile.
 
 - **The cipher.** The profile confirms that libipsec-mb 1.3 uses VAES only together with AVX-512: Zen 3 runs `aes_gcm_enc_128_update_avx_gen4`, at 320 to 450 µs per
-  MiB under load. That is 24 to 31% of a process at 1 MiB. A library with 256-bit VAES might halve it. A cipher of our own was not considered worth its risk.
-- **The kernel's send path.** On the Intel machine, clearing new socket pages takes 9% of a gateway. `MSG_ZEROCOPY` still copies on loopback, so it was not tried.
+  MiB under load. That is 24 to 31% of a process at 1 MiB. A library with 256-bit VAES might halve it. A cipher of our own was not considered worth its risk; [a later round](gateway-bytes.md) wrote one.
+- **The kernel's send path.** On the Intel machine, clearing new socket pages takes 9% of a gateway. `MSG_ZEROCOPY` still copies on loopback, so it was not tried; [`splice` was](gateway-bytes.md).
 - **tmpfs.** Looking up and unlocking each 4 KiB page takes about 7% of a server. A disk has no such cost.
