@@ -87,7 +87,7 @@ alternating phases of 0.3 s each. Cells are medians, and ratios are the medians 
 The share does not fall with the idle cores, and four fifths of those threads stayed on their previous core. So at times the kernel does not
 search for an idle core at all. That fits its `SIS_UTIL` heuristic, which shortens the search as the cores of a cache fill, and ends it at 85%;
 the heuristic could not be switched off to confirm it. A server that was queued behind another waited for 25 µs (median). Behind a gateway's
-thread, which never sleeps, the p99 was 1.6 ms, and 52 of the 70 listed waits of over 1 ms were of that kind. The gateway's threads in turn lost
+thread, which never sleeps, the p99 was 1.6 ms, and 52 of the 79 listed waits of over 1 ms were of that kind. The gateway's threads in turn lost
 up to a quarter of their time to woken servers, which lengthens the iteration that every request passes twice.
 
 ### Options
@@ -124,8 +124,8 @@ server with cores of its own does not wait for them, and is never throttled.
 
 ### What polling buys
 
-At the peak of 40 servers, about 40% of the servers' samples were polls: their gaps averaged just under 100 µs, so most polls succeeded, and
-each cost several times the sleep that it saved. With three servers on 12 cores, a read at depth 1 takes 28 µs with polls of 100 µs, 35 µs if the
+At the peak of 40 servers, about 40% of the servers' samples were polls: most of them succeeded within 100 µs, but
+cost more than the sleeps that they saved. With three servers on 12 cores, a read at depth 1 takes 28 µs with polls of 100 µs, 35 µs if the
 servers' last 15 µs, and 45 µs without. So the long polls stay while about half of the cores are idle. With six servers on 32 cores at 470,000
 IOPS, the short polls saved 8% of the CPU time and raised the median from 0.42 to 0.50 ms.
 
