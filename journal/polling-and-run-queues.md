@@ -122,12 +122,30 @@ servers and one gateway on 12 cores, and short polls in all rows but the first:
 The product has 250 µs and 10%. It requires events of several loops, because a guest at depth 1 would otherwise wait for every delay. A
 server with cores of its own does not wait for them, and is never throttled.
 
+All changes together, for 40 servers on 32 cores, with other processes on up to eight of them:
+
+| | Before | After |
+|---|---|---|
+| Peak; servers' CPU time per I/O | 470,000; 26.8 µs | 537,000; 20.0 µs |
+| At 375,000 IOPS: median; p99; worst phase's p99, ms | 3.8; 114; 147 | 1.4; 28; 43 |
+| At 177,000 IOPS | 0.32; 4.2; 5 | 0.42; 3.8; 4 |
+
+At 375,000 IOPS, 12 threads still wait while 6 cores are idle, and the gateways' threads wait for 30% of the time. With six servers the peak stayed
+(762,000 and 766,000). At 80% of it both fell behind, with a p99 of 96 ms before and 138 after. Letting servers add threads from three idle cores on,
+instead of six, gave 0.93 of the peak and 206 ms.
+
 ### What polling buys
 
 At the peak of 40 servers, about 40% of the servers' samples were polls: most of them succeeded within 100 µs, but
 cost more than the sleeps that they saved. With three servers on 12 cores, a read at depth 1 takes 28 µs with polls of 100 µs, 35 µs if the
 servers' last 15 µs, and 45 µs without. So the long polls stay while about half of the cores are idle. With six servers on 32 cores at 470,000
-IOPS, the short polls saved 8% of the CPU time and raised the median from 0.42 to 0.50 ms.
+IOPS, the short polls saved 8% of the CPU time and raised the median from 0.42 to 0.50 ms. With three servers on 12 cores, in 12 phases each:
+
+| Poll, relative to 100 µs | 4 KiB: peak | CPU time at 70% of it | Mixed sizes: peak | CPU time there | CPU time at 70% |
+|---|---|---|---|---|---|
+| **30 µs** | 0.93 | 0.95 | 1.06 | 0.85 | 0.84 |
+| Servers: as long as they have just worked, from 30 to 100 µs | 1.01 | 0.95 | 1.03 | 0.89 | 0.88 |
+| That, and 100 µs in the gateway | 1.04 | 0.97 | 1.07 | 0.90 | 0.95 |
 
 ### Wrong guesses
 
