@@ -155,8 +155,20 @@ void CommitQuorum::expire_polls() {
 }
 
 void CommitQuorum::send_orders() {
-  for (auto& [server_id, voter] : voters_) {
-    send_order(server_id, voter);
+  if (asks_all_voters_) {
+    for (auto& [server_id, voter] : voters_) {
+      send_order(server_id, voter);
+    }
+    return;
+  }
+  const auto& present_ids = commits_.sets().witness_ids();
+  const auto& previous_ids = commits_.previous_sets().witness_ids();
+  absl::btree_set<ServerId> witness_ids(present_ids.begin(), present_ids.end());
+  witness_ids.insert(previous_ids.begin(), previous_ids.end());
+  for (const ServerId server_id : witness_ids) {
+    if (const auto voter = voters_.find(server_id); voter != voters_.end()) {
+      send_order(server_id, voter->second);
+    }
   }
 }
 

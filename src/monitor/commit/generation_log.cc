@@ -1,7 +1,9 @@
 #include "monitor/commit/generation_log.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
+#include <numeric>
 #include <utility>
 
 #include "base/map_lookup.h"
@@ -14,10 +16,13 @@ std::string GenerationLog::encode_update(Epoch known_epoch, std::uint64_t known_
   const bool is_logged = !segments_.empty() && segments_.front().base_revision <= known_revision &&
                          known_revision < revision_;
   const int size = page_size.value_or(page_size_);
+  const std::string update = is_logged ? join_segments(known_epoch, known_revision, size)
+                                       : encode_page(known_epoch, known_revision, size);
+  // The caller appends the message's other fields.
+  constexpr std::size_t kSpareBytes = 256;
   std::string message;
-  append_field(message, field_number,
-               is_logged ? join_segments(known_epoch, known_revision, size)
-                         : encode_page(known_epoch, known_revision, size));
+  message.reserve(update.size() + kSpareBytes);
+  append_field(message, field_number, update);
   return message;
 }
 
@@ -44,6 +49,8 @@ std::string GenerationLog::join_segments(Epoch known_epoch, std::uint64_t known_
     update.mutable_generations()->set_is_partial(true);
   }
   std::string bytes = update.SerializeAsString();
+  bytes.reserve(std::transform_reduce(begin, end, bytes.size(), std::plus(),
+                                      [](const Segment& segment) { return segment.bytes.size(); }));
   std::for_each(begin, end, [&](const Segment& segment) { bytes += segment.bytes; });
   return bytes;
 }

@@ -22,7 +22,7 @@ constexpr std::uint64_t kMaxBatchVolumeBytes = 4 * kMiB;
 /// after a batch of several operations grows with their number. It delays no lone sender, and at
 /// most limits the rate to 2,000 operations per second.
 constexpr Duration kBatchIntervalPerOperation = 500us;
-constexpr Duration kMaxBatchInterval = 5ms;
+constexpr Duration kMaxBatchInterval = 8ms;
 constexpr std::ptrdiff_t kMinPacedOperationCount = 3;
 
 constexpr Duration kStallTimeout = 500ms;

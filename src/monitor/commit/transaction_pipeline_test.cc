@@ -73,7 +73,7 @@ TEST_F(TransactionPipelineTest, ConcurrentOperationsShareCommitsAfterABoundedWai
   }
   ASSERT_TRUE(scheduler.run_until([&] { return latencies.size() == kOperationCount; }));
   EXPECT_LT(transaction_count, 400);
-  EXPECT_LT(std::ranges::max(latencies), 6ms);
+  EXPECT_LT(std::ranges::max(latencies), 9ms);
 }
 
 }  // namespace
