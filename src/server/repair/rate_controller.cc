@@ -30,6 +30,8 @@ constexpr double kMinMeanTargetSeconds = 0.0004;
 constexpr double kMaxMeanOverBaseline = 1.4;
 /// With fewer operations in progress on average, no guest is near its queue depth.
 constexpr double kMinConcurrency = 8;
+/// With more, guests may queue even below kMinMeanTargetSeconds.
+constexpr double kMaxConcurrency = 24;
 /// With fewer operations in a window, the mean fluctuates.
 constexpr std::uint32_t kMinMeanOperationCount = 100;
 /// Guests keep the latency high until their backlog has drained, which must not become the
@@ -135,8 +137,12 @@ double RateController::Window::compute_mean_seconds() const {
   return convert_to_seconds(latency_sum) / operation_count;
 }
 
+double RateController::Window::compute_mean_at_concurrency(double concurrency) const {
+  return concurrency * convert_to_seconds(kWindow) / operation_count;
+}
+
 double RateController::Window::compute_min_mean_target_seconds() const {
-  return kMinConcurrency * convert_to_seconds(kWindow) / operation_count;
+  return std::min(kMinMeanTargetSeconds, compute_mean_at_concurrency(kMaxConcurrency));
 }
 
 double RateController::Window::compute_p99_seconds() const {
@@ -159,7 +165,8 @@ double RateController::get_p99_target_seconds() const {
 }
 
 double RateController::get_mean_target_seconds() const {
-  return std::max(kMaxMeanOverBaseline * mean_baseline_seconds_, kMinMeanTargetSeconds);
+  return std::max(kMaxMeanOverBaseline * mean_baseline_seconds_,
+                  window_.compute_min_mean_target_seconds());
 }
 
 void RateController::advance_time(TimePoint now) {
@@ -194,12 +201,13 @@ double RateController::evaluate_p99(bool is_baseline_window) {
 
 double RateController::evaluate_mean(bool is_baseline_window) {
   // A baseline far below the lowest target would only take longer to rise.
-  const double mean_seconds = std::max(window_.compute_mean_seconds(), kMinMeanTargetSeconds / 2);
+  const double mean_seconds =
+      std::max(window_.compute_mean_seconds(), window_.compute_min_mean_target_seconds() / 2);
   if (mean_baseline_seconds_ == 0) {
     mean_baseline_seconds_ = mean_seconds;
   }
   const double target_seconds =
-      std::max(get_mean_target_seconds(), window_.compute_min_mean_target_seconds());
+      std::max(get_mean_target_seconds(), window_.compute_mean_at_concurrency(kMinConcurrency));
   if (is_baseline_window) {
     const double ratio = std::min(mean_seconds / mean_baseline_seconds_, kMaxMeanRise);
     const double probe_weight = ratio > 1 ? kLowBaselineWeight : kHighBaselineWeight;
@@ -215,7 +223,7 @@ double RateController::evaluate_mean(bool is_baseline_window) {
 void RateController::adjust_epoch_interval() {
   // Much of an epoch's cost falls on the clients, so this target has no kMinMeanTargetSeconds.
   const double target_seconds = std::max(kMaxMeanOverBaseline * mean_baseline_seconds_,
-                                         window_.compute_min_mean_target_seconds());
+                                         window_.compute_mean_at_concurrency(kMinConcurrency));
   const double factor = std::clamp(window_.compute_mean_seconds() / target_seconds,
                                    kMinEpochIntervalFactor, kMaxEpochIntervalFactor);
   epoch_interval_ = std::clamp(std::chrono::duration_cast<Duration>(factor * epoch_interval_),
@@ -262,9 +270,10 @@ void RateController::close_window(double seconds) {
       std::clamp(kStartShareOfGuestBytes * static_cast<double>(window_.guest_bytes) / seconds,
                  std::max(kInitialBytesPerSecond, floor_bytes_per_second_), max_rate);
   bytes_per_second_ = std::clamp(bytes_per_second_, floor_bytes_per_second_, max_rate);
-  is_probing_ = is_steady && baseline_age_ >= kMaxBaselineAge &&
-                (get_p99_target_seconds() > kMinTargetSeconds ||
-                 (has_busy_guests_ && get_mean_target_seconds() > kMinMeanTargetSeconds));
+  is_probing_ =
+      is_steady && baseline_age_ >= kMaxBaselineAge &&
+      (get_p99_target_seconds() > kMinTargetSeconds ||
+       (has_busy_guests_ && get_mean_target_seconds() > window_.compute_min_mean_target_seconds()));
   check_invariants();
 }
 

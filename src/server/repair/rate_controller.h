@@ -62,7 +62,8 @@ class RateController {
     [[nodiscard]] double compute_p99_seconds() const;
     [[nodiscard]] double compute_floor_bytes() const;
     [[nodiscard]] double compute_mean_seconds() const;
-    /// Returns the mean at which enough operations are in progress for a guest to queue.
+    /// Returns the mean at which `concurrency` operations would be in progress on average.
+    [[nodiscard]] double compute_mean_at_concurrency(double concurrency) const;
     [[nodiscard]] double compute_min_mean_target_seconds() const;
   };
 

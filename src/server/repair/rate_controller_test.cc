@@ -214,6 +214,21 @@ TEST_F(RateControllerTest, RateReturnsToAnEighthOfTheGuestThroughputDuringEpochs
   EXPECT_NEAR(controller.get_bytes_per_second(), 1000.0 * (100 << 10), kMebibyte);
 }
 
+TEST_F(RateControllerTest, ManyConcurrentOperationsLimitTheRateAtAShortMean) {
+  // 200,000 operations per second. The work adds 100 us per 200 MiB/s.
+  const auto run_operations = [this](Duration duration, bool has_work) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += 5us) {
+      const double work_rate = has_work ? controller.get_bytes_per_second() : 0;
+      controller.record_work(now, static_cast<std::size_t>(work_rate * 5e-6));
+      controller.record_guest_operation(now, 150us + compute_added_latency(work_rate) / 40,
+                                        kBlockBytes);
+    }
+  };
+  run_operations(1s, false);
+  run_operations(1s, true);
+  EXPECT_LT(controller.get_bytes_per_second(), 0.7 * RateController::kMaxBytesPerSecondUnderLoad);
+}
+
 TEST_F(RateControllerTest, MeanFarBelowItsTargetAllowsTheFastIncrease) {
   tail_interval = 1;
   run_work(700ms, 50us);
