@@ -36,6 +36,8 @@ A first series with three gateway threads showed no gain from `splice`, and it w
 The guess was that the clearing and the copy would simply vanish. Instead the cipher rose from 15 to 27%: the clearing had paid for the cache misses of the
 destination. Prefetching it between steps of 1.5 KiB hides them, and costs the cipher up to 15% on hot memory, as for the servers' replies.
 
+Switching it off in the final build gave 0.87 (0.82 to 0.92) at mixed sizes.
+
 The hard part is to know when the memory is free. `MSG_ZEROCOPY` reports that, but copies for a peer on the same host. `SIOCOUTQ` counts only unacknowledged
 bytes, and a local peer's receive queue still refers to the pages. A reply proves that its request was read, and needs no new message. So only
 requests are sent this way. The servers' replies would need an acknowledgement from the client, and guests' sockets would expose reused plaintext.
@@ -70,6 +72,9 @@ the cases apart: a thread that is busy for two thirds of its time moves hundreds
 The price is a queue of up to 4 MiB where the link and the thread are full together, or 2 MiB at one server with a slow link.
 Saturated *servers* still look like a full link, since their time in the socket is not reported.
 
+The built rule gave 1.07 (0.97 to 1.37) at 1 MiB reads, 1.06 (1.00 to 1.18) at 1 MiB writes and 0.96 at mixed sizes, so much less than the 1.41 above. The windows
+outlast a switch, which may hide part of it. In alternating runs of 2 s at mixed sizes, the p99 fell from 55, 60 and 69 ms to 41, 50 and 37, and the median rose from 4.9 to 6.2 ms.
+
 ## Reads join the iteration's other requests
 
 A read went to the server with the least pending work, which is exactly one that the iteration was not sending to yet. Send calls of gateway and servers per 4 KiB I/O on 40 servers, single runs:
@@ -78,7 +83,7 @@ A read went to the server with the least pending work, which is exactly one that
 |---|---|---|---|---|
 | Sends | 1.39; 1.39 | 1.29 | 1.23 | 1.23 |
 
-Four were chosen, because a stalled server gets that many more reads. On six servers the difference was within the noise.
+Four were chosen, because a stalled server gets that many more reads. On six servers it changes nothing: 1.00 (0.90 to 1.12).
 
 ## Together
 
