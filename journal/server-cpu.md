@@ -1,7 +1,7 @@
 # The servers' CPU time per request
 
 The aim was half of the CPU time per guest I/O in the main job, and no long iteration of a disk's loop. The first was missed by far: a 4 KiB write
-became about a tenth cheaper, and mixed sizes hardly changed. The larger gains are on disks of a realistic size, which the main job does not have.
+became 2 to 10% cheaper, depending on the method, and mixed sizes hardly changed. The larger gains are on disks of a realistic size, which the main job does not have.
 
 ## Method
 
@@ -50,6 +50,16 @@ The store's own I/O is small. Per replica write on tmpfs:
 | A packed chunk's overlay no longer counts against the chunk table | 7.6 and 8.1 µs per write fell to 5.2 and 5.2 on a disk that is 80% full. With three snapshots, 6.4 to 6.1. |
 | The page cache's hash table has shards | See [long iterations](#long-iterations) |
 
+The whole cluster, with disks of 512 MiB, in alternating runs of 1.5 s. The gateway was the same program, so its time shows the machine's drift:
+
+| | Before: thousand IOPS | Servers + gateways, µs | After: thousand IOPS | Servers + gateways, µs |
+|---|---|---|---|---|
+| 4 KiB, 70% reads | 257; 269; 287 | 18.7 + 14.4; 16.9 + 13.6; 15.5 + 12.4 | 246; 287; 290 | 19.1 + 15.5; 15.8 + 13.4; 15.6 + 12.8 |
+| 4 KiB writes | 133; 141; 156 | 38.4 + 21.3; 35.1 + 19.5; 32.0 + 17.8 | 139; 180; 171 | 39.4 + 23.2; 28.7 + 16.3; 32.1 + 18.4 |
+| Mixed sizes | 46; 49; 53 | 128 + 64; 120 + 61; 105 + 53 | 46; 55; 57 | 134 + 68; 108 + 56; 107 + 55 |
+
+Relative to the gateways, the servers' time fell by 2 to 6% at 4 KiB, and by 1 to 2% with mixed sizes.
+
 The packing was a mistake in the accounting. The chunk table may take 64 MiB per TB, and an unpacked chunk's overlay is charged to the index cache
 instead. A packed one's was charged to the table, so packing a chunk with a dozen entries *raised* the counted memory. From about 75% full, the table was slightly over its limit,
 packed everything, and then unpacked one chunk and packed another for each uniform write. The main job's disks are 60% full, so it never showed:
@@ -90,7 +100,9 @@ when it grows or has collected too many deleted slots. In a small program that r
 pages one by one, that took up to 1.6 ms with 75,000 pages and 6.1 ms with 380,000, which is the default cache on two disks. It recurred ten times or more in three million
 replacements. With a shard per 2 MiB of cache, the longest step took 0.09 ms.
 
-OVERLAY
+Writes wait while the overlay is full, and with the benchmark's small cache a few writes of 1 MiB fill it. At saturation 2 to 9% of the mixed-size writes waited so. Twice the
+margin between the first flush and the limit lowered 3.2% to 0.7%, and flushing large overlays first lowered it further, at up to 15% more page writes. Neither changed the
+p99 outside the noise: 3.1 to 4.5 ms before and 3.5 to 4.7 after at 36,000 IOPS on tmpfs, and 285 to 490 ms on the saturated virtual disk, even with five times the margin. Both were dropped.
 
 ## What stands in the way
 
