@@ -68,6 +68,32 @@ One run each on 32 cores gave 924, 1,067 and 932 with two, three and four home t
 gateway added a helper. Three remain. More `--threads` add home threads only at one per four threads and eight cores, because the guest's
 side of three threads is a limit on a large hypervisor. A choice by the load at the attach was not built: after a restart all volumes attach at once.
 
+## Result
+
+The old and the new gateway alternated in one cluster with the old servers.
+
+| | Old | New |
+|---|---|---|
+| Eight NBD guests on one thread, closed loop | 140, 100, 168 | 199, 273, 281 |
+| Twelve on one thread at 170: the worse second's p99, ms | 973, 638, 168 | 28, 3.8, 2.1 |
+| Twelve on three threads, closed loop | 308, 233, 327 | 329, 439, 412 |
+| The same with `--threads 12` | 306, 317, 339 | 329, 381, 388 |
+| One vhost-user volume, four queues at depth 64 | 302, 256, 268 | 390, 307, 276 |
+| Its read p99, ms | 4.0, 4.4, 4.4 | 1.9, 2.7, 3.1 |
+| Four vhost-user volumes, 1 MiB reads, thousand per second | 7, 8, 8 | 7, 8, 7 |
+| Their p99, ms | 10.0, 8.6, 8.8 | 12.8, 10.3, 11.2 |
+
+The last two rows are the cost: large reads had gained a little from helpers on a full machine. At first a single request also took 90 µs
+instead of 42 to 60 for two seconds after a load, until the slots had returned. They now return at once under a negligible load: 66 and 68 against 65 and 71.
+
+On a 32-core AMD machine with three gateways, twelve guests on one thread had 51, 85 and 69 before, and 140, 130 and 149 after. Its host withheld up to
+19 cores, so the even loads gave no result. In those the new gateway used more CPU time per I/O at the peak, 36 to 58 µs against 18 to 50. Withheld time
+lengthens iterations while cores look idle, so spare threads may have started. That was not traced, and the policy does not account for it.
+
+`bench/compare` at 70% reads on 12 cores then gave 293, 317 and 302, against 173, 264 and 238 for release 0.2.0, and 282, 297 and 300 for Vitastor. So there is
+no regression, and twice Vitastor's rate is missed. The servers take two thirds of the 31 µs per I/O. The read p99 was 4.8 ms against 1.3, and 3.6 and 4.1
+with `--spread never`, so helpers are at most a small part of it.
+
 ## The guest driver
 
 Its six threads were 84% busy at the main job's peak, at 7.3 µs per I/O. libnbd 1.14 makes four receive calls for a read's reply. More threads
