@@ -59,6 +59,7 @@ The whole cluster, with disks of 512 MiB, in alternating runs of 1.5 s. The gate
 | Mixed sizes | 46; 49; 53 | 128 + 64; 120 + 61; 105 + 53 | 46; 55; 57 | 134 + 68; 108 + 56; 107 + 55 |
 
 Relative to the gateways, the servers' time fell by 2 to 6% at 4 KiB, and by 1 to 2% with mixed sizes.
+On the virtual disk with encryption, old and new servers side by side differed by less than two servers with the same program did, which was up to 13%.
 
 The packing was a mistake in the accounting. The chunk table may take 64 MiB per TB, and an unpacked chunk's overlay is charged to the index cache
 instead. A packed one's was charged to the table, so packing a chunk with a dozen entries *raised* the counted memory. From about 75% full, the table was slightly over its limit,
@@ -102,7 +103,7 @@ replacements. With a shard per 2 MiB of cache, the longest step took 0.09 ms.
 
 Writes wait while the overlay is full, and with the benchmark's small cache a few writes of 1 MiB fill it. At saturation 2 to 9% of the mixed-size writes waited so. Twice the
 margin between the first flush and the limit lowered 3.2% to 0.7%, and flushing large overlays first lowered it further, at up to 15% more page writes. Neither changed the
-p99 outside the noise: 3.1 to 4.5 ms before and 3.5 to 4.7 after at 36,000 IOPS on tmpfs, and 285 to 490 ms on the saturated virtual disk, even with five times the margin. Both were dropped.
+p99 outside the noise: 3.1 to 4.5 ms before and 3.5 to 4.7 after at 36,000 IOPS on tmpfs, and 285 to 490 ms on the saturated virtual disk, even with ten times the margin. Both were dropped.
 
 ## What stands in the way
 
