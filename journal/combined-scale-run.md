@@ -1,5 +1,7 @@
 # Servers, catalog and gateways in one run
 
+The cause of the rotation's delays was [found later](snapshot-rotation.md).
+
 `bench/scale combined` ran with 400 servers, 150,000 volumes, 62,500 attachments and one snapshot per volume, on 16 cores of a busy
 machine. Those runs give profiles and no latencies.
 
