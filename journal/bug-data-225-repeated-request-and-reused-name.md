@@ -20,6 +20,8 @@
 - **Without a sequence.** A monitor that answers 429 or 503 remembers the request with the last sequence that it knows, as a leader, as a follower or from a response.
   It checks a repetition's names against that sequence, and answers 404, which released clients already expect for a reused name.
   - It is the sequence of the failure, not of the arrival: the first copy itself could have selected a volume that took the name while it waited.
+  - A monitor that started without etcd knew no sequence, and skipped the check, as an independent test by a model found. Such failures now get the first
+    sequence that it learns (`AppliesTheFirstKnownSequenceToEarlierFailures`). A name that is reused before that is still not noticed.
   - A refusal can be needless if the name was reused just before the failure and the monitor had not heard of it, or after a recovery.
   - Remembering ids was rejected: a monitor that has stepped down has no catalog. So was recording the ids in the background, which adds load to an overloaded leader and still races.
 - **What remains (open).** A repetition on another monitor or after a restart, and one whose first copy reached no monitor. It has the same bytes as a new

@@ -24,6 +24,11 @@ std::uint64_t FailedRequestTable::compute_request_id(const HttpRequest& request)
 
 void FailedRequestTable::advance_sequence(std::uint64_t sequence) {
   const std::scoped_lock lock(mutex_);
+  if (sequence_ == 0 && sequence != 0) {
+    for (auto& entry : failure_sequences_) {
+      entry.second = sequence;
+    }
+  }
   sequence_ = std::max(sequence_, sequence);
 }
 

@@ -22,12 +22,12 @@ class FailedRequestTable {
   /// Returns a hash that repetitions share, or 0 for a request that the table does not cover.
   [[nodiscard]] static std::uint64_t compute_request_id(const HttpRequest& request);
 
-  /// `sequence` is one that the cluster has reached.
+  /// `sequence` is one that the cluster has reached. The first also applies to earlier failures.
   void advance_sequence(std::uint64_t sequence);
   /// Also advances the sequence to that of `response`. A later failure of a request changes
   /// nothing.
   void record_response(std::uint64_t request_id, const HttpResponse& response);
-  /// Returns 0 if the request has not failed, or if no sequence was known then.
+  /// Returns 0 if the request has not failed, or if no sequence is known yet.
   [[nodiscard]] std::uint64_t get_failure_sequence(std::uint64_t request_id) const;
 
  private:

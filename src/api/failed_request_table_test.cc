@@ -20,6 +20,15 @@ TEST(FailedRequestTableTest, KeepsTheSequenceOfTheFirstFailure) {
   EXPECT_EQ(table.get_failure_sequence(3), 7U);
 }
 
+TEST(FailedRequestTableTest, AppliesTheFirstKnownSequenceToEarlierFailures) {
+  FailedRequestTable table;
+  table.advance_sequence(0);
+  table.record_response(1, {.status = 503});
+  table.advance_sequence(5);
+  table.advance_sequence(6);
+  EXPECT_EQ(table.get_failure_sequence(1), 5U);
+}
+
 TEST(FailedRequestTableTest, ReplacesTheOldestRequest) {
   FailedRequestTable table;
   table.advance_sequence(5);
