@@ -55,7 +55,11 @@ Nanoseconds per record on hot memory, on the Intel machine with libipsec-mb rest
 
 A library would have been preferable. On that machine libgcrypt 1.10 took 186 µs per MiB and OpenSSL 3.0 took 195, against libipsec-mb's 179; they were not timed on Zen 3.
 The code has no tables and its control flow depends only on sizes, so a comparison with OpenSSL at all 16,385 sizes covers it well.
-In the cluster it gave 1.15 (1.03 to 1.27) at mixed sizes, 1.17 (1.08 to 1.25) at 1 MiB reads and 1.06 (0.97 to 1.15) at 4 KiB. Delete it once Debian has such code.
+In the cluster it gave 1.15 (1.03 to 1.27) at mixed sizes, 1.17 (1.08 to 1.25) at 1 MiB reads and 1.06 (0.97 to 1.15) at 4 KiB.
+
+**It is not in the product.** A cipher should come from a maintained library: a comparison with OpenSSL shows neither the absence of side channels nor
+what a later compiler does, and CI's processors would run the code only in its unit test. The [patch](../experiments/avx2_cipher/avx2_cipher.patch) keeps it.
+The figures from Zen 3 in this file include it.
 
 ## Windows of a saturated thread
 

@@ -139,14 +139,9 @@ std::unique_ptr<RecordCipher> create_openssl_cipher(const RecordCipher::Key& key
 
 std::unique_ptr<RecordCipher> create_fastest_cipher(const RecordCipher::Key& key) {
 #ifdef __x86_64__
-  constexpr std::uint64_t kRequiredFeatures = IMB_FEATURE_VAES | IMB_FEATURE_AVX512_SKX;
-  static const bool kHasWideVaes =
-      (imb_get_feature_flags() & kRequiredFeatures) == kRequiredFeatures;
-  if (kHasWideVaes) {
+  static const bool kHasVaes = (imb_get_feature_flags() & IMB_FEATURE_VAES) != 0;
+  if (kHasVaes) {
     return std::make_unique<VaesCipher>(key);
-  }
-  if (auto cipher = create_avx2_cipher(key)) {
-    return cipher;
   }
 #endif
   return create_openssl_cipher(key);

@@ -38,14 +38,8 @@ inline void prefetch_output(const std::byte* output, std::size_t size_bytes) {
 
 std::unique_ptr<RecordCipher> create_openssl_cipher(const RecordCipher::Key& key);
 
-#ifdef __x86_64__
-/// Returns null unless the processor has AVX2, VAES and VPCLMULQDQ. No library of Debian 12 uses
-/// them without AVX-512 (journal/cost-per-byte.md).
-std::unique_ptr<RecordCipher> create_avx2_cipher(const RecordCipher::Key& key);
-#endif
-
-/// OpenSSL 3.0 has no code for VAES. With that this uses libipsec-mb if the processor has AVX-512,
-/// and otherwise create_avx2_cipher. See journal/tls-record-layer.md.
+/// Uses libipsec-mb on a processor with VAES, for which OpenSSL 3.0 has no code, and otherwise
+/// OpenSSL. See journal/tls-record-layer.md.
 std::unique_ptr<RecordCipher> create_fastest_cipher(const RecordCipher::Key& key);
 
 }  // namespace kobalt
