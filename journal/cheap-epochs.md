@@ -76,7 +76,7 @@ that carries it. What remains refused is in flight from the other clients at tha
 an ended epoch; the rows above include that.
 
 **The announcement halves the repeated bytes, but one run each shows no gain in the worst second.** Larger epochs did gain at mixed sizes. They hold a loop for up to
-4 ms, which is too near the goal of 5 ms at 4 KiB, so the size stayed until [the epochs were paced](epoch-pacing.md).
+4 ms, which is too near the goal of 5 ms at 4 KiB, so the size is unchanged.
 
 ## A cheaper installation
 

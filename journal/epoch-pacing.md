@@ -39,9 +39,12 @@ binned by 250 ms. One run each, of fd39cef4. Latencies are in ms, and rates are 
 | Let the rate rise during the epochs | Not built. Copying would delay the commits, which a second failure needs. |
 | Monitors and etcd at idle priority | No gain: 128 ms, against 29 and 82 in the same cluster. |
 | A field in the heartbeat for the servers' load | It would arrive up to 500 ms late. |
-| Use the 3 s better (chosen) | See below. |
+| Use the 3 s better (built) | See below. |
 
 ## Decision
+
+**None of these changes is in the product.** The runs below show no lower p99, the rebuild at 40% of the peak was slower in all three pairs, and one test of the
+pacer needed 7 s instead of 4. The [patch](../experiments/epoch_pacing/epoch_pacing.patch) keeps them for a comparison on an idle machine.
 
 | Change | Its effect |
 |---|---|
@@ -83,6 +86,6 @@ connections, of about 1.4 ms each. [scaling.md](scaling.md) has the change that 
 ## What stands in the way
 
 - A row takes two epochs, and all of them must end within 3 s. In a cluster of six servers that is 65,536 edits, each for three monitors, three servers and
-  every client thread. A limit of 10 s would allow a third of the present intensity; the bound is `max_delay` in `get_continuation_delay`.
+  every client thread. A limit of 10 s would allow a third of the present intensity; the patch's bound is `max_delay` in `get_continuation_delay`.
 - At 80% of the peak, the survivors of six servers run at 96% of their share once the third copy has returned.
 - A server sees the saturation of shared cores, and of its clients, only through its own mean.

@@ -148,7 +148,6 @@ void Leader::edit_map(ChangeDraft& draft) {
     has_uncommitted_drop_ = true;
     return;
   }
-  const bool had_large_rebuild = Reconfiguration::has_large_rebuild(draft);
   membership_.update_members(
       draft, loss_acceptance_.is_salvaging() || state_.get_history().get_unconfirmed_count() > 0);
   disk_policy_.update_disks(draft);
@@ -158,14 +157,6 @@ void Leader::edit_map(ChangeDraft& draft) {
     return;
   }
   const Assignment* assignment = plans_.get_assignment();
-  // A large rebuild begins as soon as it is planned, which leaves more time to spread its epochs.
-  if (Reconfiguration::has_large_rebuild(draft) && (!had_large_rebuild || assignment == nullptr)) {
-    const Duration poll_interval = std::min(options_.epoch_interval / 20, tick_interval_);
-    if (!had_large_rebuild) {
-      pipeline_.expedite_epoch(poll_interval);
-    }
-    tick_timer_.start(poll_interval, [this] { handle_tick(); });
-  }
   if (assignment == nullptr) {
     return;
   }
@@ -178,8 +169,7 @@ void Leader::edit_map(ChangeDraft& draft) {
   const Duration now = tracker_.get_running_time();
   const bool includes_rebalances = now >= next_rebalance_time_;
   reconfiguration.advance_moves(includes_rebalances);
-  if (const auto delay = reconfiguration.get_continuation_delay(
-          options_.epoch_interval, distributor_.compute_activation_latency())) {
+  if (const auto delay = reconfiguration.get_continuation_delay(options_.epoch_interval)) {
     pipeline_.expedite_epoch(*delay);
     tick_timer_.start(std::min(*delay, tick_interval_), [this] { handle_tick(); });
   }

@@ -38,8 +38,7 @@ ReplicaHost::ReplicaHost(const Environment& environment, const RegisteredIncarna
                [this] { return disks_.has_offline_disk(); },
                [this] { return disks_.are_absent_disks_given_up(); }},
       rpc_server_(environment.rpc),
-      map_service_(environment.rpc.loop, environment.view, rpc_server_,
-                   [this] { return background_.compute_epoch_interval(); }),
+      map_service_(environment.rpc.loop, environment.view, rpc_server_),
       services_(context_, environment.rpc, rpc_server_),
       garbage_collector_(context_),
       disk_controller_(

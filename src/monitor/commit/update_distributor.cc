@@ -208,28 +208,12 @@ void UpdateDistributor::finish_round() {
   schedule_round();
 }
 
-Duration UpdateDistributor::compute_activation_latency() const {
-  std::vector<Duration> latencies;
-  for (const ServerId server_id : round_servers_) {
-    if (const Duration* latency = find_value(activation_latencies_, server_id)) {
-      latencies.push_back(*latency);
-    }
-  }
-  std::ranges::sort(latencies);
-  return latencies.empty() ? Duration() : latencies[latencies.size() / 2];
-}
-
 void UpdateDistributor::continue_activation() {
   proto::ActivateEpochRequest request;
   request.set_epoch(activated_epoch_);
   for (std::size_t count = 0; count < kActivationsPerStep && !inactive_servers_.empty(); ++count) {
-    const ServerId server_id = inactive_servers_.back();
-    channels_.at(server_id)->call_method(
-        kActivateEpoch, request, kRequestTimeout,
-        [this, server_id, send_time = context_.loop.get_time()](const Result<proto::Empty>& reply) {
-          activation_latencies_[server_id] =
-              reply ? context_.loop.get_time() - send_time : Duration();
-        });
+    channels_.at(inactive_servers_.back())
+        ->call_method(kActivateEpoch, request, kRequestTimeout, [](const Result<proto::Empty>&) {});
     inactive_servers_.pop_back();
   }
   if (!inactive_servers_.empty()) {

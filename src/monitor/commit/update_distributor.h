@@ -44,10 +44,6 @@ class UpdateDistributor {
   /// Returns the last epoch whose staging has ended.
   [[nodiscard]] Epoch get_activated_epoch() const { return activated_epoch_; }
 
-  /// Returns the median, over the last round's servers, of how long their last reply to an
-  /// activation took. A server delays it by the pause that its guests need between epochs.
-  [[nodiscard]] Duration compute_activation_latency() const;
-
  private:
   /// Serialized StageUpdateRequests by the epoch and the revision that their recipients have.
   /// Nearly all servers share one of them.
@@ -72,7 +68,6 @@ class UpdateDistributor {
   absl::btree_map<ServerId, std::unique_ptr<RpcChannel>> channels_;
   /// The highest revision of the generation table that each server has confirmed in a reply.
   absl::btree_map<ServerId, std::uint64_t> confirmed_revisions_;
-  absl::btree_map<ServerId, Duration> activation_latencies_;
   /// Counts rounds, so that late replies are ignored.
   std::uint64_t round_ = 0;
   Epoch committed_epoch_;

@@ -27,14 +27,6 @@ std::size_t get_max_rebalance_begins(const ClusterMap& map, std::size_t waiting_
 
 }  // namespace
 
-bool Reconfiguration::has_large_rebuild(const ChangeDraft& draft) {
-  const ClusterState& state = draft.get_state();
-  return std::ranges::any_of(state.get_map().servers, [&](const auto& server) {
-    return state.get_partition_count(server.first) > kMaxMoveEdits &&
-           draft.find_record(server.first)->is_replaced();
-  });
-}
-
 Reconfiguration::Reconfiguration(ChangeDraft& draft, const ServerTracker& tracker,
                                  const Assignment& assignment)
     : draft_(draft),
@@ -111,21 +103,14 @@ void Reconfiguration::advance_moves(bool includes_rebalances) {
   }
 }
 
-std::optional<Duration> Reconfiguration::get_continuation_delay(Duration epoch_interval,
-                                                                Duration activation_latency) const {
+std::optional<Duration> Reconfiguration::get_continuation_delay(Duration epoch_interval) const {
   constexpr std::size_t kMinLargeRebuildEdits = 256;
-  // A second failure stalls a partition until its rebuild commits, so the commits do not wait.
-  if (!is_truncated_ && rebuild_edit_count_ < kMinLargeRebuildEdits) {
-    return std::nullopt;
+  const Duration full_delay = epoch_interval / 10;
+  if (is_truncated_) {
+    return full_delay * static_cast<int>(move_edit_count_) / static_cast<int>(kMaxMoveEdits);
   }
-  const auto edit_count = static_cast<int>(is_truncated_ ? move_edit_count_ : kMaxMoveEdits);
-  const Duration min_delay = epoch_interval / 10 * edit_count / static_cast<int>(kMaxMoveEdits);
-  const Duration max_delay = rebuild_edit_count_ > 0 ? min_delay * 3 / 2 : epoch_interval / 4;
-  // An epoch is work for every server and client, whatever its size.
-  constexpr std::ptrdiff_t kServerCountPerInterval = 1000;
-  return std::max(std::clamp(activation_latency, min_delay, max_delay),
-                  std::min(epoch_interval * std::ssize(map_.servers) / kServerCountPerInterval,
-                           epoch_interval / 2));
+  // A second failure stalls a partition until its rebuild commits, so the commits do not wait.
+  return rebuild_edit_count_ >= kMinLargeRebuildEdits ? std::optional(full_delay) : std::nullopt;
 }
 
 ServerSet Reconfiguration::get_survivors(PartitionId partition_id) const {

@@ -20,12 +20,8 @@ class Reconfiguration {
  public:
   /// Servers and clients serve nothing while they install an epoch, for about 0.1 us per row.
   static constexpr std::size_t kMaxMoveEdits = 4096;
-  /// A server needs about 0.7 us more for each of its own rows. Smaller epochs cost guests more,
-  /// because each one repeats the writes that are in flight.
-  static constexpr std::size_t kMaxMoveEditsPerServer = 2048;
-
-  /// Whether a server that is replaced in `draft` has more rows than one epoch edits.
-  [[nodiscard]] static bool has_large_rebuild(const ChangeDraft& draft);
+  /// A server needs about 0.7 us more for each of its own rows.
+  static constexpr std::size_t kMaxMoveEditsPerServer = 1024;
 
   /// The references outlive this object.
   Reconfiguration(ChangeDraft& draft, const ServerTracker& tracker, const Assignment& assignment);
@@ -40,10 +36,7 @@ class Reconfiguration {
   /// Whether advance_moves stopped at a limit of edits, and left the rest to the next epoch.
   [[nodiscard]] bool is_truncated() const { return is_truncated_; }
   /// Returns the time until the next epoch, if that should be shorter than `epoch_interval`.
-  /// Servers whose guests suffer from the epochs ask for more time with a longer
-  /// `activation_latency`.
-  [[nodiscard]] std::optional<Duration> get_continuation_delay(Duration epoch_interval,
-                                                               Duration activation_latency) const;
+  [[nodiscard]] std::optional<Duration> get_continuation_delay(Duration epoch_interval) const;
 
   /// If so, the plan must be computed again after the commit.
   [[nodiscard]] bool has_dropped_move() const { return has_dropped_move_; }

@@ -312,8 +312,7 @@ class LargeRebuildTest : public ReconfigurationTest {
  protected:
   /// Spreads `max_edit_count` + 10 rows over `group_count` disjoint pairs of survivors, each with
   /// its own new server. Requires that the rebuild begins in two epochs.
-  void check_split(std::size_t max_edit_count, ServerId group_count,
-                   Duration activation_latency = {}, Duration expected_min_delay = {}) {
+  void check_split(std::size_t max_edit_count, ServerId group_count) {
     const auto partition_count = static_cast<std::uint32_t>(max_edit_count + 10);
     state = load_state(encode_change(build_initial_snapshot(partition_count))).value();
     add_servers(3 + (3 * group_count));
@@ -331,7 +330,7 @@ class LargeRebuildTest : public ReconfigurationTest {
         Reconfiguration reconfiguration(draft, tracker, assignment);
         reconfiguration.assign_empty_rows();
         reconfiguration.advance_moves(true);
-        delay = reconfiguration.get_continuation_delay(std::chrono::seconds(1), activation_latency);
+        delay = reconfiguration.get_continuation_delay(std::chrono::seconds(1));
         return reconfiguration.is_truncated();
       });
     };
@@ -340,18 +339,10 @@ class LargeRebuildTest : public ReconfigurationTest {
     };
     run_large_epoch(true);
     add_volume();
-    for (const ServerId server_id : {1, 4}) {
-      ChangeDraft draft(state);
-      EXPECT_FALSE(Reconfiguration::has_large_rebuild(draft));
-      draft.edit_record(server_id).set_is_replaced(true);
-      EXPECT_EQ(Reconfiguration::has_large_rebuild(draft),
-                server_id == 1 && partition_count > Reconfiguration::kMaxMoveEdits);
-    }
     replace_server(1);
     EXPECT_TRUE(run_large_epoch(false));
     EXPECT_EQ(count_moves(), max_edit_count);
-    EXPECT_EQ(delay, std::max<Duration>(std::chrono::milliseconds(100 * max_edit_count / 4096),
-                                        expected_min_delay));
+    EXPECT_EQ(delay, std::chrono::milliseconds(100 * max_edit_count / 4096));
     EXPECT_FALSE(run_large_epoch(false));
     EXPECT_EQ(count_moves(), partition_count);
     EXPECT_EQ(delay, std::nullopt);
@@ -386,16 +377,6 @@ TEST_F(ReconfigurationTest, LargeClusterBeginsOneRebalancePerTwoServersInAnEpoch
 }
 
 TEST_F(LargeRebuildTest, IsSplitOverEpochs) { check_split(Reconfiguration::kMaxMoveEdits, 5); }
-
-TEST_F(LargeRebuildTest, ActivationLatencyDelaysTheNextEpochUpToALimit) {
-  using std::chrono::milliseconds;
-  check_split(Reconfiguration::kMaxMoveEditsPerServer, 1, milliseconds(60), milliseconds(60));
-  check_split(Reconfiguration::kMaxMoveEditsPerServer, 1, milliseconds(900), milliseconds(75));
-}
-
-TEST_F(LargeRebuildTest, EachServerAddsAMillisecondBetweenEpochs) {
-  check_split(Reconfiguration::kMaxMoveEdits, 49, {}, std::chrono::milliseconds(150));
-}
 
 TEST_F(LargeRebuildTest, EditsABoundedNumberOfEachServersRowsPerEpoch) {
   check_split(Reconfiguration::kMaxMoveEditsPerServer, 1);

@@ -36,10 +36,6 @@ class BackgroundScheduler {
   /// Records a guest operation whose request was read at `arrival_time`, and has just finished.
   void record_guest_operation(TimePoint arrival_time, std::size_t size_bytes);
   void record_epoch() { controller_.record_epoch(loop_.get_time()); }
-  /// Returns the pause that guests need between the epochs of a large change, or 0.
-  [[nodiscard]] Duration compute_epoch_interval() {
-    return is_enabled_ ? controller_.compute_epoch_interval(loop_.get_time()) : Duration();
-  }
 
   /// Runs `task` when the rate allows it. It costs as much as transferring `block_count` blocks.
   void submit_work(Urgency urgency, std::size_t block_count, Task task);

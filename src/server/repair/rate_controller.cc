@@ -30,26 +30,13 @@ constexpr double kMinMeanTargetSeconds = 0.0004;
 constexpr double kMaxMeanOverBaseline = 1.4;
 /// With fewer operations in progress on average, no guest is near its queue depth.
 constexpr double kMinConcurrency = 8;
-/// With more, guests may queue even below kMinMeanTargetSeconds.
-constexpr double kMaxConcurrency = 24;
 /// With fewer operations in a window, the mean fluctuates.
 constexpr std::uint32_t kMinMeanOperationCount = 100;
 /// Guests keep the latency high until their backlog has drained, which must not become the
 /// baseline. So that moves slowly, and toward at most kMaxMeanRise times its value.
 constexpr double kMeanBaselineWeight = 0.045;
 constexpr double kMaxMeanRise = 2;
-/// A mean of over kMaxMeanRise times the baseline is usually a backlog, and has this weight.
-constexpr double kBacklogBaselineWeight = 0.015;
 constexpr double kMinMeanFactor = 0.5;
-/// A mean that is this many times below its target allows kFastIncreaseFactor.
-constexpr double kFastMeanMargin = 4;
-
-/// The monitors' own interval is no shorter, so the server asks for none.
-constexpr Duration kMinEpochInterval = 40ms;
-constexpr double kMinEpochIntervalFactor = 0.8;
-constexpr double kMaxEpochIntervalFactor = 2;
-/// After this time without an epoch, the interval starts from its maximum.
-constexpr Duration kEpochIdleDelay = 3s;
 
 /// A baseline that raises the target is measured again after this many windows.
 constexpr std::uint32_t kMaxBaselineAge = 15;
@@ -66,13 +53,12 @@ constexpr double kFastIncreaseFactor = 1.3;
 constexpr double kMinUsedFraction = 0.6;
 constexpr double kMaxRateOverUsed = 1.9;
 constexpr double kUnusedDecreaseFactor = 0.95;
-constexpr double kStartShareOfGuestBytes = 0.125;
-/// A guest's operation costs at least as much as the repair of its bytes and of one more block, so
-/// the floor adds at most this much load.
-constexpr double kMinShareOfGuestCost = 0.0625;
-/// Yielding does not help guests that wait this long, so the floor is this share of their bytes.
+/// A byte of repair costs no more than a byte of guest I/O, so the floor adds at most this much
+/// load.
+constexpr double kMinShareOfGuestBytes = 0.125;
+/// Yielding does not help guests that wait this long, so their bytes raise the floor more.
 constexpr Duration kOverloadedLatency = 1s;
-constexpr double kOverloadedShareOfGuestBytes = 0.375;
+constexpr std::size_t kOverloadedWeight = 3;
 
 constexpr unsigned kMinLatencyBitCount = 7;
 constexpr unsigned kMantissaBitCount = 3;
@@ -86,8 +72,7 @@ RateController::RateController(std::size_t disk_count)
           std::clamp(static_cast<double>(disk_count) * kMaxBytesPerSecondPerDiskUnderLoad,
                      kMaxBytesPerSecondUnderLoad, kMaxBytesPerSecond / 2)),
       floor_bytes_per_second_(min_bytes_per_second_),
-      start_bytes_per_second_(std::max(kInitialBytesPerSecond, min_bytes_per_second_)),
-      bytes_per_second_(start_bytes_per_second_),
+      bytes_per_second_(std::max(kInitialBytesPerSecond, min_bytes_per_second_)),
       p99_baseline_seconds_(kMinTargetSeconds / 2) {}
 
 void RateController::record_guest_operation(TimePoint now, Duration latency,
@@ -101,15 +86,14 @@ void RateController::record_guest_operation(TimePoint now, Duration latency,
   ++window_.latency_counts[std::min(index, kLatencyBucketCount - 1)];
   ++window_.operation_count;
   window_.latency_sum += latency;
-  const std::size_t guest_bytes = std::max<std::size_t>(size_bytes, kBlockBytes);
-  window_.guest_bytes += guest_bytes;
-  window_.overloaded_bytes += latency > kOverloadedLatency ? guest_bytes : 0;
+  window_.guest_bytes += std::max<std::size_t>(size_bytes, kBlockBytes) *
+                         (latency > kOverloadedLatency ? kOverloadedWeight : 1);
 }
 
 void RateController::record_work(TimePoint now, std::size_t size_bytes) {
   advance_time(now);
   if (now > last_work_time_ + kIdleDelay) {
-    bytes_per_second_ = start_bytes_per_second_;
+    bytes_per_second_ = std::max(kInitialBytesPerSecond, floor_bytes_per_second_);
   }
   last_work_time_ = now;
   window_.work_bytes += size_bytes;
@@ -118,31 +102,6 @@ void RateController::record_work(TimePoint now, std::size_t size_bytes) {
 void RateController::record_epoch(TimePoint now) {
   advance_time(now);
   window_.has_epoch = true;
-  last_epoch_time_ = now;
-}
-
-Duration RateController::compute_epoch_interval(TimePoint now) {
-  advance_time(now);
-  return has_busy_guests_ && epoch_interval_ > kMinEpochInterval ? epoch_interval_ : Duration();
-}
-
-double RateController::Window::compute_floor_bytes() const {
-  return std::max(
-      kMinShareOfGuestCost *
-          static_cast<double>(guest_bytes + std::uint64_t{kBlockBytes} * operation_count),
-      kOverloadedShareOfGuestBytes * static_cast<double>(overloaded_bytes));
-}
-
-double RateController::Window::compute_mean_seconds() const {
-  return convert_to_seconds(latency_sum) / operation_count;
-}
-
-double RateController::Window::compute_mean_at_concurrency(double concurrency) const {
-  return concurrency * convert_to_seconds(kWindow) / operation_count;
-}
-
-double RateController::Window::compute_min_mean_target_seconds() const {
-  return std::min(kMinMeanTargetSeconds, compute_mean_at_concurrency(kMaxConcurrency));
 }
 
 double RateController::Window::compute_p99_seconds() const {
@@ -165,8 +124,7 @@ double RateController::get_p99_target_seconds() const {
 }
 
 double RateController::get_mean_target_seconds() const {
-  return std::max(kMaxMeanOverBaseline * mean_baseline_seconds_,
-                  window_.compute_min_mean_target_seconds());
+  return std::max(kMaxMeanOverBaseline * mean_baseline_seconds_, kMinMeanTargetSeconds);
 }
 
 void RateController::advance_time(TimePoint now) {
@@ -176,12 +134,7 @@ void RateController::advance_time(TimePoint now) {
   if (window_.start_time != TimePoint::min()) {
     close_window(std::chrono::duration<double>(now - window_.start_time).count());
   }
-  if (now > last_epoch_time_ + kEpochIdleDelay) {
-    epoch_interval_ = kMaxEpochInterval;
-  }
-  // The pause between two epochs is no time to raise the rate, since the second one waits for it.
-  window_ = {.start_time = now,
-             .has_epoch = has_busy_guests_ && now < last_epoch_time_ + epoch_interval_};
+  window_ = {now};
 }
 
 double RateController::evaluate_p99(bool is_baseline_window) {
@@ -201,33 +154,20 @@ double RateController::evaluate_p99(bool is_baseline_window) {
 
 double RateController::evaluate_mean(bool is_baseline_window) {
   // A baseline far below the lowest target would only take longer to rise.
-  const double mean_seconds =
-      std::max(window_.compute_mean_seconds(), window_.compute_min_mean_target_seconds() / 2);
+  const double mean_seconds = std::max(
+      convert_to_seconds(window_.latency_sum) / window_.operation_count, kMinMeanTargetSeconds / 2);
   if (mean_baseline_seconds_ == 0) {
     mean_baseline_seconds_ = mean_seconds;
   }
-  const double target_seconds =
-      std::max(get_mean_target_seconds(), window_.compute_mean_at_concurrency(kMinConcurrency));
+  const double min_target_seconds =
+      kMinConcurrency * convert_to_seconds(kWindow) / window_.operation_count;
+  const double factor = std::max(get_mean_target_seconds(), min_target_seconds) / mean_seconds;
   if (is_baseline_window) {
     const double ratio = std::min(mean_seconds / mean_baseline_seconds_, kMaxMeanRise);
     const double probe_weight = ratio > 1 ? kLowBaselineWeight : kHighBaselineWeight;
-    const double weight = is_probing_ ? probe_weight : kMeanBaselineWeight;
-    mean_baseline_seconds_ *=
-        std::pow(ratio, ratio == kMaxMeanRise ? kBacklogBaselineWeight : weight);
+    mean_baseline_seconds_ *= std::pow(ratio, is_probing_ ? probe_weight : kMeanBaselineWeight);
   }
-  return kFastMeanMargin * window_.compute_mean_seconds() < target_seconds
-             ? kFastIncreaseFactor
-             : std::clamp(target_seconds / mean_seconds, kMinMeanFactor, kIncreaseFactor);
-}
-
-void RateController::adjust_epoch_interval() {
-  // Much of an epoch's cost falls on the clients, so this target has no kMinMeanTargetSeconds.
-  const double target_seconds = std::max(kMaxMeanOverBaseline * mean_baseline_seconds_,
-                                         window_.compute_mean_at_concurrency(kMinConcurrency));
-  const double factor = std::clamp(window_.compute_mean_seconds() / target_seconds,
-                                   kMinEpochIntervalFactor, kMaxEpochIntervalFactor);
-  epoch_interval_ = std::clamp(std::chrono::duration_cast<Duration>(factor * epoch_interval_),
-                               kMinEpochInterval, kMaxEpochInterval);
+  return std::clamp(factor, kMinMeanFactor, kIncreaseFactor);
 }
 
 void RateController::adjust_rate(double factor, double used_rate) {
@@ -251,29 +191,20 @@ void RateController::close_window(double seconds) {
       (is_probing_ || used_rate <= kMaxBaselineRateOverFloor * floor_bytes_per_second_);
   baseline_age_ = is_baseline_window ? 0 : baseline_age_ + 1;
   double factor = has_guests ? evaluate_p99(is_baseline_window) : kFastIncreaseFactor;
-  has_busy_guests_ = window_.operation_count >= kMinMeanOperationCount;
-  if (has_busy_guests_) {
+  if (window_.operation_count >= kMinMeanOperationCount) {
     factor = std::min(factor, evaluate_mean(is_baseline_window));
-    if (window_.has_epoch) {
-      adjust_epoch_interval();
-    }
-  }
-  if (has_guests && window_.has_epoch) {
-    factor = std::min(factor, std::max(start_bytes_per_second_ / bytes_per_second_, 1.0));
   }
   if (!is_probing_) {
-    adjust_rate(factor, used_rate);
+    adjust_rate(has_guests && window_.has_epoch ? std::min(factor, 1.0) : factor, used_rate);
   }
+  const double guest_rate = static_cast<double>(window_.guest_bytes) / seconds;
   floor_bytes_per_second_ =
-      std::clamp(window_.compute_floor_bytes() / seconds, min_bytes_per_second_, max_rate);
-  start_bytes_per_second_ =
-      std::clamp(kStartShareOfGuestBytes * static_cast<double>(window_.guest_bytes) / seconds,
-                 std::max(kInitialBytesPerSecond, floor_bytes_per_second_), max_rate);
+      std::clamp(kMinShareOfGuestBytes * guest_rate, min_bytes_per_second_, max_rate);
   bytes_per_second_ = std::clamp(bytes_per_second_, floor_bytes_per_second_, max_rate);
-  is_probing_ =
-      is_steady && baseline_age_ >= kMaxBaselineAge &&
-      (get_p99_target_seconds() > kMinTargetSeconds ||
-       (has_busy_guests_ && get_mean_target_seconds() > window_.compute_min_mean_target_seconds()));
+  is_probing_ = is_steady && baseline_age_ >= kMaxBaselineAge &&
+                (get_p99_target_seconds() > kMinTargetSeconds ||
+                 (window_.operation_count >= kMinMeanOperationCount &&
+                  get_mean_target_seconds() > kMinMeanTargetSeconds));
   check_invariants();
 }
 

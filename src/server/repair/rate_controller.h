@@ -16,10 +16,6 @@ namespace kobalt {
 ///
 /// The mean decides the throughput of a guest with a bounded queue depth. Such a guest queues on
 /// its own side, so its backlog can grow while the server's p99 hardly changes.
-///
-/// The mean also sets the *epoch interval*, which the server asks of the monitors between the
-/// epochs of a large change. Each epoch delays every server and client, and repeats the writes that
-/// are in flight (journal/epoch-pacing.md).
 class RateController {
  public:
   static constexpr double kMinBytesPerSecond = 8 << 20;
@@ -29,7 +25,6 @@ class RateController {
   static constexpr double kMaxBytesPerSecondUnderLoad = 384 << 20;
   static constexpr double kMaxBytesPerSecondPerDiskUnderLoad = 64 << 20;
   static constexpr double kMaxBytesPerSecond = 2047 << 20;
-  static constexpr Duration kMaxEpochInterval = std::chrono::milliseconds(200);
 
   explicit RateController(std::size_t disk_count = 1);
 
@@ -42,8 +37,6 @@ class RateController {
   [[nodiscard]] double get_bytes_per_second() const {
     return is_probing_ ? floor_bytes_per_second_ : bytes_per_second_;
   }
-  /// Returns 0 if guests need no pause between epochs.
-  [[nodiscard]] Duration compute_epoch_interval(TimePoint now);
 
  private:
   /// Eight per doubling, from 128 us to 0.5 s.
@@ -55,16 +48,10 @@ class RateController {
     bool has_epoch = false;
     Duration latency_sum{};
     std::uint64_t guest_bytes = 0;
-    std::uint64_t overloaded_bytes = 0;
     std::uint64_t work_bytes = 0;
     std::array<std::uint32_t, kLatencyBucketCount> latency_counts{};
 
     [[nodiscard]] double compute_p99_seconds() const;
-    [[nodiscard]] double compute_floor_bytes() const;
-    [[nodiscard]] double compute_mean_seconds() const;
-    /// Returns the mean at which `concurrency` operations would be in progress on average.
-    [[nodiscard]] double compute_mean_at_concurrency(double concurrency) const;
-    [[nodiscard]] double compute_min_mean_target_seconds() const;
   };
 
   [[nodiscard]] double get_p99_target_seconds() const;
@@ -75,15 +62,12 @@ class RateController {
   double evaluate_p99(bool is_baseline_window);
   double evaluate_mean(bool is_baseline_window);
   void adjust_rate(double factor, double used_rate);
-  void adjust_epoch_interval();
   void check_invariants() const;
 
   double min_bytes_per_second_;
   double max_bytes_per_second_under_load_;
   /// The minimum for the guests' present throughput.
   double floor_bytes_per_second_;
-  /// Work starts at this rate, and does not rise above it during epochs.
-  double start_bytes_per_second_;
   double bytes_per_second_;
   double p99_baseline_seconds_;
   /// 0 until a window has had enough operations.
@@ -93,11 +77,6 @@ class RateController {
   /// The number of windows since the baseline was last measured.
   std::uint32_t baseline_age_ = 0;
   TimePoint last_work_time_ = TimePoint::min();
-  TimePoint last_epoch_time_ = TimePoint::min();
-  /// Applies only while `has_busy_guests_` is set.
-  Duration epoch_interval_ = kMaxEpochInterval;
-  /// Whether the last window had enough operations for a mean.
-  bool has_busy_guests_ = false;
   Window window_{TimePoint::min()};
 };
 

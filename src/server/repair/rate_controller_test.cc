@@ -35,19 +35,6 @@ class RateControllerTest : public testing::Test {
     return run_work(duration, [=](double /*work_rate*/) { return tail_latency; });
   }
 
-  /// Runs guest operations of `latency`, and epochs at the interval that the controller asks for or
-  /// every 50 ms. Returns the number of epochs.
-  int run_epochs(Duration duration, Duration latency) {
-    tail_interval = 1;
-    int epoch_count = 0;
-    for (const TimePoint end_time = now + duration; now < end_time; ++epoch_count) {
-      const Duration interval = std::max<Duration>(controller.compute_epoch_interval(now), 50ms);
-      controller.record_epoch(now);
-      run_work(interval, latency);
-    }
-    return epoch_count;
-  }
-
   /// The work adds 1 ms per 50 MiB/s.
   static Duration compute_added_latency(double work_rate) {
     return Duration(static_cast<Duration::rep>(1e6 * work_rate / (50 * kMebibyte)));
@@ -90,7 +77,7 @@ TEST_F(RateControllerTest, SlowGuestsLowerTheRateToTheFloorWithinHalfASecond) {
 
 TEST_F(RateControllerTest, RateRecoversIfTheFloorDoesNotHelp) {
   run_work(4s, 1ms);
-  run_work(7s, 20ms);
+  run_work(4s, 20ms);
   EXPECT_GT(run_work(4s, 20ms), 0.9 * RateController::kMaxBytesPerSecondUnderLoad);
 }
 
@@ -120,17 +107,10 @@ TEST_F(RateControllerTest, FloorOfOverloadedServerGrowsWithTheNumberOfDisks) {
   EXPECT_EQ(controller.get_bytes_per_second(), 40 * kMebibyte);
 }
 
-TEST_F(RateControllerTest, FloorOfBusyServerIsASixteenthOfItsGuestsCost) {
-  operation_bytes = 44 << 10;
-  run_work(10s, 200ms);
-  EXPECT_NEAR(controller.get_bytes_per_second(), 1000.0 * (30 << 10), kMebibyte);
-}
-
-TEST_F(RateControllerTest, FloorIsThreeEighthsOfTheBytesThatWaitForOverASecond) {
+TEST_F(RateControllerTest, FloorOfBusyServerIsAnEighthOfItsGuestThroughput) {
   operation_bytes = 40 << 10;
-  tail_interval = 1;
-  run_work(10s, 2s);
-  EXPECT_NEAR(controller.get_bytes_per_second(), 1000.0 * (150 << 10), kMebibyte);
+  run_work(10s, 200ms);
+  EXPECT_NEAR(controller.get_bytes_per_second(), 1000.0 * (50 << 10), kMebibyte);
 }
 
 TEST_F(RateControllerTest, RateStaysNearWhatTheWorkUses) {
@@ -158,11 +138,11 @@ TEST_F(RateControllerTest, MeanOfFewConcurrentOperationsDoesNotLimitTheRate) {
   EXPECT_GT(run_work(1s, 700us), 0.9 * RateController::kMaxBytesPerSecondUnderLoad);
 }
 
-TEST_F(RateControllerTest, BacklogOfGuestsKeepsTheRateAtTheFloorForSeconds) {
+TEST_F(RateControllerTest, BacklogOfGuestsKeepsTheRateAtTheFloorForASecond) {
   tail_interval = 1;
   run_work(4s, 500us);
   run_work(300ms, 2ms);
-  EXPECT_LT(run_work(3s, 2ms), 1.1 * RateController::kMinBytesPerSecond);
+  EXPECT_LT(run_work(1s, 2ms), 2 * RateController::kMinBytesPerSecond);
   run_work(8s, 2ms);
   EXPECT_GT(run_work(2s, 2ms), 0.9 * RateController::kMaxBytesPerSecondUnderLoad);
 }
@@ -178,61 +158,6 @@ TEST_F(RateControllerTest, EpochsRaiseNeitherTheRateNorTheTarget) {
   };
   run_work(1s, get_latency);
   EXPECT_LT(run_work(1s, get_latency), 115 * kMebibyte);
-}
-
-TEST_F(RateControllerTest, EpochsAreNotPacedWithoutGuests) {
-  EXPECT_EQ(controller.compute_epoch_interval(now), Duration::zero());
-  run_work(1s, 200us);
-  run_epochs(1s, 5ms);
-  EXPECT_EQ(controller.compute_epoch_interval(now), RateController::kMaxEpochInterval);
-  EXPECT_EQ(controller.compute_epoch_interval(now + 100ms), Duration::zero());
-}
-
-TEST_F(RateControllerTest, EpochsStartSlowlyAndSpeedUpIfGuestsAreNotDelayed) {
-  for (int change_index = 0; change_index < 2; ++change_index) {
-    run_work(4s, 200us);
-    EXPECT_EQ(controller.compute_epoch_interval(now), RateController::kMaxEpochInterval);
-    EXPECT_GE(run_epochs(2s, 200us), 35);
-    EXPECT_EQ(controller.compute_epoch_interval(now), Duration::zero());
-  }
-}
-
-TEST_F(RateControllerTest, DelayedGuestsSlowTheEpochsAndThePausesDoNotRaiseTheBaseline) {
-  run_work(4s, 200us);
-  run_epochs(1s, 200us);
-  run_epochs(300ms, 2ms);
-  EXPECT_EQ(run_epochs(20s, 2ms), 20s / RateController::kMaxEpochInterval);
-  EXPECT_EQ(controller.get_bytes_per_second(), RateController::kMinBytesPerSecond);
-}
-
-TEST_F(RateControllerTest, RateReturnsToAnEighthOfTheGuestThroughputDuringEpochs) {
-  operation_bytes = 80 << 10;
-  run_work(1s, 200us);
-  run_epochs(1s, 5ms);
-  EXPECT_LT(controller.get_bytes_per_second(), 1000.0 * (55 << 10));
-  run_epochs(2s, 200us);
-  EXPECT_NEAR(controller.get_bytes_per_second(), 1000.0 * (100 << 10), kMebibyte);
-}
-
-TEST_F(RateControllerTest, ManyConcurrentOperationsLimitTheRateAtAShortMean) {
-  // 200,000 operations per second. The work adds 100 us per 200 MiB/s.
-  const auto run_operations = [this](Duration duration, bool has_work) {
-    for (const TimePoint end_time = now + duration; now < end_time; now += 5us) {
-      const double work_rate = has_work ? controller.get_bytes_per_second() : 0;
-      controller.record_work(now, static_cast<std::size_t>(work_rate * 5e-6));
-      controller.record_guest_operation(now, 150us + compute_added_latency(work_rate) / 40,
-                                        kBlockBytes);
-    }
-  };
-  run_operations(1s, false);
-  run_operations(1s, true);
-  EXPECT_LT(controller.get_bytes_per_second(), 0.7 * RateController::kMaxBytesPerSecondUnderLoad);
-}
-
-TEST_F(RateControllerTest, MeanFarBelowItsTargetAllowsTheFastIncrease) {
-  tail_interval = 1;
-  run_work(700ms, 50us);
-  EXPECT_EQ(controller.get_bytes_per_second(), RateController::kMaxBytesPerSecondUnderLoad);
 }
 
 }  // namespace

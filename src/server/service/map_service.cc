@@ -22,13 +22,8 @@ proto::GetMapReply build_map_reply(const ClusterView& view, std::string map_upda
 
 }  // namespace
 
-MapService::MapService(EventLoop& loop, ClusterView& view, RpcServer& rpc_server,
-                       std::function<Duration()> compute_epoch_interval)
-    : loop_(loop),
-      view_(view),
-      compute_epoch_interval_(std::move(compute_epoch_interval)),
-      expiry_timer_(loop),
-      activation_timer_(loop) {
+MapService::MapService(EventLoop& loop, ClusterView& view, RpcServer& rpc_server)
+    : loop_(loop), view_(view), expiry_timer_(loop), activation_timer_(loop) {
   rpc_server.register_method(kGetServerMap, [&view](const auto& request, Responder responder) {
     proto::GetMapReply reply =
         build_map_reply(view, view.get_history().encode_update(request.known_epoch()));
@@ -49,7 +44,7 @@ MapService::MapService(EventLoop& loop, ClusterView& view, RpcServer& rpc_server
   });
   rpc_server.register_method(kActivateEpoch, [this](const auto& request, Responder responder) {
     schedule_activation(request.epoch());
-    reply_to_activation(std::move(responder));
+    responder.send_reply(proto::Empty());
   });
 }
 
@@ -75,17 +70,6 @@ void MapService::expire_waiters() {
   }
   if (!waiters_.empty() && !expiry_timer_.is_pending()) {
     expiry_timer_.start(waiters_.front().deadline - now, [this] { expire_waiters(); });
-  }
-}
-
-void MapService::reply_to_activation(Responder responder) {
-  auto send_reply = [responder = std::move(responder)]() mutable {
-    responder.send_reply(proto::Empty());
-  };
-  if (const Duration interval = compute_epoch_interval_(); interval > Duration::zero()) {
-    loop_.start_timer(interval, lifetime_.guard(std::move(send_reply)));
-  } else {
-    send_reply();
   }
 }
 

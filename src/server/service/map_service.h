@@ -3,9 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <deque>
-#include <functional>
 
-#include "base/lifetime.h"
 #include "io/timer.h"
 #include "protocol/rpc/rpc_server.h"
 #include "server/cluster_view.h"
@@ -25,10 +23,8 @@ class MapService {
   /// Bounds the time and the memory of an announcement.
   static constexpr std::size_t kMaxWaiterCount = 64;
 
-  /// The references outlive this object. The reply to an activation is delayed by the result of
-  /// `compute_epoch_interval`, which is how the monitors learn it.
-  MapService(EventLoop& loop, ClusterView& view, RpcServer& rpc_server,
-             std::function<Duration()> compute_epoch_interval);
+  /// The references outlive this object.
+  MapService(EventLoop& loop, ClusterView& view, RpcServer& rpc_server);
 
   /// Must be called whenever the view has installed an epoch.
   void handle_new_epoch();
@@ -42,19 +38,16 @@ class MapService {
 
   void add_waiter(Epoch known_epoch, Responder responder);
   void expire_waiters();
-  void reply_to_activation(Responder responder);
   void schedule_activation(Epoch epoch);
   /// Answers the waiters that lack `epoch` with what `encode_update` returns for their own.
   void announce_epoch(Epoch epoch, absl::FunctionRef<std::string(Epoch)> encode_update);
 
   EventLoop& loop_;
   ClusterView& view_;
-  std::function<Duration()> compute_epoch_interval_;
   /// Sorted by deadline.
   std::deque<Waiter> waiters_;
   Timer expiry_timer_;
   Timer activation_timer_;
-  Lifetime lifetime_;
 };
 
 }  // namespace kobalt

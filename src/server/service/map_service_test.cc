@@ -47,10 +47,7 @@ class MapServiceTest : public testing::Test {
   void send_activation() {
     proto::ActivateEpochRequest request;
     request.set_epoch(monitor_history.get_epoch());
-    channel.call_method(kActivateEpoch, request, 1s, [this](const auto& reply) {
-      EXPECT_TRUE(reply);
-      ++activation_reply_count;
-    });
+    channel.call_method(kActivateEpoch, request, 1s, [](const auto& reply) { EXPECT_TRUE(reply); });
   }
 
   void await_epoch(Epoch known_epoch) {
@@ -68,10 +65,8 @@ class MapServiceTest : public testing::Test {
   MapHistory monitor_history;
   ClusterView view;
   std::vector<Announcement> announcements;
-  int activation_reply_count = 0;
   RpcServer rpc_server{RpcContext{server.loop, *server.network, {}}};
-  Duration epoch_interval{};
-  MapService service{server.loop, view, rpc_server, [this] { return epoch_interval; }};
+  MapService service{server.loop, view, rpc_server};
   RpcChannel channel{RpcContext{client.loop, *client.network, {}}, "server"};
 };
 
@@ -110,21 +105,6 @@ TEST_F(MapServiceTest, ActivationOfAnEarlierEpochKeepsTheStagedOneBack) {
   scheduler.run_for(1s);
   EXPECT_TRUE(announcements.empty());
   EXPECT_EQ(view.get_epoch(), 1);
-}
-
-TEST_F(MapServiceTest, EpochIntervalDelaysEachReplyButNoInstallation) {
-  epoch_interval = 200ms;
-  for (const Epoch epoch : {2, 3}) {
-    stage_epoch();
-    send_activation();
-    scheduler.run_for(80ms);
-    EXPECT_EQ(view.get_epoch(), epoch);
-    EXPECT_EQ(activation_reply_count, 0);
-  }
-  scheduler.run_for(80ms);
-  EXPECT_EQ(activation_reply_count, 1);
-  scheduler.run_for(80ms);
-  EXPECT_EQ(activation_reply_count, 2);
 }
 
 TEST_F(MapServiceTest, OutdatedExcessAndExpiredWaitersGetAnEmptyUpdate) {
