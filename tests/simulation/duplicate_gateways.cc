@@ -37,6 +37,8 @@ void DuplicateGateways::verify_exports() {
       simulation_.quorum_override_count;
   if (!fleet_.try_write(client_)) {
     require_condition(was_overridden, "the original gateway keeps its volume");
+    // An attach is refused while two running gateways have the name.
+    fleet_.get_nodes().back().crash_process();
     attach_on_original();
   }
 }
