@@ -74,6 +74,8 @@ split read is copied once more, so the gateway lost capacity just when it had no
 Neither can be the rule, because slow links need both. No splitting behind a closed window also [lost a third](cost-per-byte.md) at 1 MiB writes. The thread's own busy time tells
 the cases apart: a thread that is busy for two thirds of its time moves hundreds of megabytes per second. It now splits nothing, and keeps windows of a few requests.
 The price is a queue of up to 4 MiB where the link and the thread are full together, or 2 MiB at one server with a slow link.
+That was a wrong assumption, as an independent test by a model showed: reads of unwritten space saturate a thread without using its link. On a 1 Gbit/s uplink, a quiet
+guest's p99 beside such a reader and a writer rose from 4.2 and 4.8 ms to 21 and 25. So the rule now also needs a measured 400 MB/s in that direction. The figures below predate this.
 Saturated *servers* still look like a full link, since their time in the socket is not reported.
 
 The built rule gave 1.07 (0.97 to 1.37) at 1 MiB reads, 1.06 (1.00 to 1.18) at 1 MiB writes and 0.96 at mixed sizes, so much less than the 1.41 above. The windows

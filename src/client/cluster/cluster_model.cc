@@ -84,7 +84,7 @@ void ClusterModel::record_success(ServerHealth& health, const RequestRecord& req
     DelaySample discounted = sample;
     discounted.queueing_delay -= server_time / kQueueTimeDivisor;
     saturation_.update_state(now);
-    const bool is_saturated = saturation_.is_saturated(now);
+    const bool is_saturated = saturation_.is_saturated(request.direction, now);
     discounted.min_capacity_bytes = is_saturated ? kSaturatedServerWindowBytes : 0;
     server_window.record_delay(discounted, now);
     discounted.min_capacity_bytes = is_saturated ? kSaturatedLinkWindowBytes : 0;
@@ -174,7 +174,7 @@ MemberMask ClusterModel::select_fastest(const ReplicaSet& replica_set, MemberMas
 std::uint32_t ClusterModel::get_piece_bytes(const ReplicaSet& replica_set, Direction direction,
                                             TimePoint now) {
   // Pieces would cost a saturated thread up to a third of its throughput.
-  if (saturation_.is_saturated(now)) {
+  if (saturation_.is_saturated(direction, now)) {
     return kChunkBytes;
   }
   // A transfer does not wait for its slowest member, so that one does not determine the size.

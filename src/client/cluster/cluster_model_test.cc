@@ -68,12 +68,14 @@ class SaturatedThreadTest : public MachineFixture {
   }
 
   /// Completes large reads with a delay far above the windows' targets, for 10 s.
-  void run_delayed_reads(int busy_percent) {
+  void run_delayed_reads(int busy_percent, Direction busy_direction = Direction::kRead,
+                         std::uint64_t bytes_per_reply = 4U << 20) {
     constexpr Duration kDelay = 5ms;
     for (std::uint32_t index = 0; index < 2000; ++index) {
       const RequestRecord request{.data_bytes = 1U << 20, .submit_time = now, .send_time = now};
       now += kDelay;
       busy_time += kDelay * busy_percent / 100;
+      cluster.get_saturation_detector().record_transfer(busy_direction, bytes_per_reply);
       cluster.record_success(get_health(index % kReplicaCount), request, {}, now);
     }
   }
@@ -100,6 +102,18 @@ TEST_F(SaturatedThreadTest, ReopensItsWindowsAndSplitsNothing) {
   EXPECT_EQ(link_window.get_capacity_bytes(), 4U << 20);
   EXPECT_EQ(server_window.get_capacity_bytes(), 2U << 20);
   EXPECT_EQ(get_piece_bytes(), kChunkBytes);
+}
+
+TEST_F(SaturatedThreadTest, DelayAtALowRateClosesTheWindows) {
+  run_delayed_reads(100, Direction::kRead, 512U << 10);
+  EXPECT_TRUE(link_window.is_at_minimum());
+  EXPECT_EQ(get_piece_bytes(), 64U << 10);
+}
+
+TEST_F(SaturatedThreadTest, RateOfTheOtherDirectionOpensNoWindow) {
+  run_delayed_reads(100, Direction::kWrite);
+  EXPECT_TRUE(link_window.is_at_minimum());
+  EXPECT_EQ(get_piece_bytes(), 64U << 10);
 }
 
 TEST_F(SaturatedThreadTest, SaturationExpiresWithoutReplies) {

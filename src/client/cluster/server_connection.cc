@@ -162,6 +162,10 @@ void ServerConnection::handle_block_reply(PendingRequest& request, Result<Messag
   const Duration server_time = message ? message->server_time : Duration();
   Result<BlockReply> reply = std::move(message).and_then(decode_block_reply);
   if (reply) {
+    const Direction direction = request.record.direction;
+    cluster_.get_saturation_detector().record_transfer(direction, direction == Direction::kRead
+                                                                      ? reply->fragment.data.size()
+                                                                      : request.record.data_bytes);
     cluster_.record_success(health_, request.record, server_time, now);
     if (reply->server_clock) {
       health_.get_clock().record_reading(reply->position.incarnation, *reply->server_clock, now);
