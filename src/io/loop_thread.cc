@@ -6,7 +6,6 @@
 #include <array>
 #include <iterator>
 #include <limits>
-#include <thread>
 #include <utility>
 
 #include "base/buffer.h"
@@ -210,19 +209,8 @@ bool LoopThread::has_work() const {
 }
 
 void LoopThread::wait_for_work(TimePoint deadline) {
-  // Other threads of the process could not end the delay.
-  if (const Duration delay = other_loops_.empty()
-                                 ? wakeup_throttle_.choose_delay(time_, cycle_start_time_)
-                                 : Duration::zero();
-      delay > Duration::zero()) {
-    std::this_thread::sleep_for(delay);
-    const std::size_t source_count = collect_events(false);
-    wakeup_throttle_.record_delay(source_count);
-    if (source_count > 0) {
-      return;
-    }
-  } else if (const Duration duration = polling_policy_.choose_poll_duration(time_);
-             duration > Duration::zero()) {
+  if (const Duration duration = polling_policy_.choose_poll_duration(time_);
+      duration > Duration::zero()) {
     const bool has_found_work = poll_for_work(std::min(deadline, time_ + duration));
     polling_policy_.record_poll(has_found_work);
     if (has_found_work) {
@@ -243,14 +231,14 @@ void LoopThread::wait_for_work(TimePoint deadline) {
 
 bool LoopThread::poll_for_work(TimePoint deadline) {
   while (time_ < deadline) {
-    if (collect_events(false) > 0 || has_work()) {
+    if (collect_events(false) || has_work()) {
       return true;
     }
   }
   return false;
 }
 
-std::size_t LoopThread::collect_events(bool is_blocking) {
+bool LoopThread::collect_events(bool is_blocking) {
   std::array<epoll_event, 64> storage;  // NOLINT(*-member-init): few of them are used.
   const std::span<epoll_event> events = wait_for_epoll(epoll_, storage, is_blocking);
   time_ = LinuxEventLoop::read_clock();
@@ -262,7 +250,7 @@ std::size_t LoopThread::collect_events(bool is_blocking) {
       loops_[event.data.u64]->is_turn_requested_ = true;
     }
   }
-  return events.size();
+  return !events.empty();
 }
 
 bool LoopThread::run_passes() {

@@ -20,8 +20,6 @@ constexpr int kFailedPollCost = 3;
 constexpr int kProbeInterval = 64;
 constexpr Duration kLoadCheckInterval = std::chrono::milliseconds(20);
 constexpr double kMinIdleCoreCount = 1;
-/// The other threads on the path of one request, which do not make a small machine busy.
-constexpr int kPeerThreadCount = 2;
 
 /// Returns how often the kernel has taken the calling thread's core for another thread.
 std::int64_t read_preemption_count() {
@@ -67,16 +65,12 @@ void PollingPolicy::record_poll(bool has_found_event) {
 }
 
 Duration PollingPolicy::compute_allowed_duration(const CoreLoad& load) {
-  if (load.has_dedicated_cores ||
-      load.runnable_thread_count <
-          std::min(load.core_count, (load.core_count / 2) + kPeerThreadCount)) {
-    return kPollDuration;
-  }
   // On a busy machine the kernel queues woken threads behind running ones while other cores are
   // idle. Threads that poll are not woken, so they spread over the cores.
-  return load.runnable_thread_count < load.core_count || load.idle_core_count >= kMinIdleCoreCount
-             ? kShortPollDuration
-             : Duration::zero();
+  const bool has_idle_core = load.has_dedicated_cores ||
+                             load.runnable_thread_count < load.core_count ||
+                             load.idle_core_count >= kMinIdleCoreCount;
+  return has_idle_core ? kPollDuration : Duration::zero();
 }
 
 PollingPolicy::CoreLoad PollingPolicy::measure_core_load(TimePoint now) {
