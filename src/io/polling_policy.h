@@ -16,10 +16,7 @@ namespace kobalt {
 /// journal/event-loop.md and journal/polling-and-run-queues.md have the measurements.
 class PollingPolicy {
  public:
-  /// While about half of the cores are idle, CPU time is spent on lower latency.
   static constexpr Duration kPollDuration = std::chrono::microseconds(100);
-  /// On a busier machine, a poll may cost about as much CPU time as a sleep and its wake-up.
-  static constexpr Duration kShortPollDuration = std::chrono::microseconds(30);
 
   struct CoreLoad {
     /// Those on which the thread may run.
