@@ -17,10 +17,8 @@ namespace {
 
 /// A request passes through a connection's loop, the main loop, a disk's loop, and back.
 constexpr int kPassesPerCycle = 5;
-/// After this much continuous work, waking another thread costs less than running its loop.
+/// After this much work in a cycle, waking another thread costs less than running its loop.
 constexpr Duration kBorrowingDuration = std::chrono::microseconds(150);
-/// A shorter wait has found its events ready.
-constexpr Duration kMinIdleDuration = std::chrono::microseconds(8);
 /// In an event, instead of the index of a loop.
 constexpr std::uint64_t kTimerTag = std::numeric_limits<std::uint64_t>::max();
 constexpr std::uint64_t kWakeupTag = kTimerTag - 1;
@@ -165,15 +163,7 @@ TimePoint LoopThread::run_cycle(TimePoint deadline) {
     next_trim_time_ = time_ + Buffer::kTrimInterval;
     Buffer::trim_pool();
   }
-  if (has_work()) {
-    collect_events(false);
-  } else {
-    const TimePoint wait_start_time = time_;
-    wait_for_work(loops_.empty() ? deadline : std::min(deadline, next_trim_time_));
-    if (time_ - wait_start_time >= kMinIdleDuration) {
-      busy_start_time_ = time_;
-    }
-  }
+  wait_for_work(loops_.empty() ? deadline : std::min(deadline, next_trim_time_));
   cycle_start_time_ = time_;
   state_.store(State::kRunning, std::memory_order_relaxed);
   const bool has_run = run_passes();
@@ -209,6 +199,10 @@ bool LoopThread::has_work() const {
 }
 
 void LoopThread::wait_for_work(TimePoint deadline) {
+  if (has_work()) {
+    collect_events(false);
+    return;
+  }
   if (const Duration duration = polling_policy_.choose_poll_duration(time_);
       duration > Duration::zero()) {
     const bool has_found_work = poll_for_work(std::min(deadline, time_ + duration));
@@ -295,7 +289,7 @@ void LoopThread::wait_for_borrowed_loop() const {
 bool LoopThread::should_run_loop(const BoundLoop& loop) const {
   const LoopThread* owner = loop.owner_;
   return owner == this || (owner != nullptr && owner->state_ == State::kSleeping &&
-                           time_ - busy_start_time_ < kBorrowingDuration);
+                           time_ - cycle_start_time_ < kBorrowingDuration);
 }
 
 bool LoopThread::run_turn(BoundLoop& loop) {

@@ -154,8 +154,6 @@ class LoopThread {
   std::vector<Task> tasks_;
   TimePoint time_;
   TimePoint cycle_start_time_;
-  /// The end of the last wait in which the thread was idle.
-  TimePoint busy_start_time_;
   TimePoint next_trim_time_;
   /// Most timers are cancelled, so a pending `timer_` is only ever moved to an earlier time.
   TimePoint expiration_time_ = TimePoint::max();

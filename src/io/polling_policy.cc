@@ -53,37 +53,31 @@ Duration PollingPolicy::choose_poll_duration(TimePoint now) {
     return Duration::zero();
   }
   waits_since_poll_ = 0;
-  if (now >= next_load_check_time_) {
-    next_load_check_time_ = now + kLoadCheckInterval;
-    allowed_duration_ = compute_allowed_duration(measure_core_load(now));
-  }
-  return allowed_duration_;
+  return has_idle_core(now) ? kPollDuration : Duration::zero();
 }
 
 void PollingPolicy::record_poll(bool has_found_event) {
   credit_ = std::clamp(credit_ + (has_found_event ? 1 : -kFailedPollCost), 0, kMaxCredit);
 }
 
-Duration PollingPolicy::compute_allowed_duration(const CoreLoad& load) {
-  // On a busy machine the kernel queues woken threads behind running ones while other cores are
-  // idle. Threads that poll are not woken, so they spread over the cores.
-  const bool has_idle_core = load.has_dedicated_cores ||
-                             load.runnable_thread_count < load.core_count ||
-                             load.idle_core_count >= kMinIdleCoreCount;
-  return has_idle_core ? kPollDuration : Duration::zero();
-}
-
-PollingPolicy::CoreLoad PollingPolicy::measure_core_load(TimePoint now) {
-  static const auto kMachineCoreCount = static_cast<int>(::sysconf(_SC_NPROCESSORS_ONLN));
-  CoreLoad load{count_allowed_cores(), machine_load_.read_runnable_thread_count()};
-  if (load.core_count < kMachineCoreCount) {
-    // The machine's load says little about the cores of a confined thread.
-    const std::int64_t count = read_preemption_count();
-    load.has_dedicated_cores = std::exchange(preemption_count_, count) == count;
-  } else if (load.runnable_thread_count >= load.core_count) {
-    load.idle_core_count = machine_load_.measure_idle_cores(now);
+bool PollingPolicy::has_idle_core(TimePoint now) {
+  if (now >= next_load_check_time_) {
+    next_load_check_time_ = now + kLoadCheckInterval;
+    static const auto kMachineCoreCount = static_cast<int>(::sysconf(_SC_NPROCESSORS_ONLN));
+    const int core_count = count_allowed_cores();
+    if (machine_load_.read_runnable_thread_count() < core_count) {
+      has_idle_core_ = true;
+    } else if (core_count < kMachineCoreCount) {
+      // The machine's load says little about the cores of a confined thread.
+      const std::int64_t count = read_preemption_count();
+      has_idle_core_ = std::exchange(preemption_count_, count) == count;
+    } else {
+      // On a busy machine the kernel queues woken threads behind running ones while other cores
+      // are idle. Threads that poll are not woken, so they spread over the cores.
+      has_idle_core_ = machine_load_.measure_idle_cores(now) >= kMinIdleCoreCount;
+    }
   }
-  return load;
+  return has_idle_core_;
 }
 
 }  // namespace kobalt
