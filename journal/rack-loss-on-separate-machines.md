@@ -13,6 +13,7 @@
 
 ## The run
 
+The build had the [throttled wake-ups](polling-and-run-queues.md) and the [balancing of gateway threads](gateway-balance.md), which were undone later.
 Two loads, one after the other, on one cluster of c6f7492f with `bench/machines`. Each of 100 virtual machines with 4 cores had four servers with `--threads 1`, a gateway and
 63 guests. Five machines formed a rack, and three more were monitors. The cluster had 65,536 partitions, TLS, encrypted disks on tmpfs, a 1 MiB index cache,
 a `rebuild_delay` of 5 s and 0.5 GB per server. The load was open loop, 4 KiB, 70% reads, and every read was verified. A fault hit only the servers: their machines' guests continued.
