@@ -48,6 +48,18 @@ With 40 servers the new build fell behind before the kill in every run, also whe
 The likely cause is the balancing: that load leaves about eight cores idle, which lets spare threads start, and each has its own 40 connections and smaller batches.
 It was not traced. The balancing was undone, and with it the last change to the servers' loops.
 
+The build without them was timed in the same way. It has no such backlog, uses 3 to 6% less CPU time per I/O by the medians, and shows no lower p99:
+
+| | 88a500fc | eae2b8d8 |
+|---|---|---|
+| 4 KiB: peak, thousand IOPS | 459, 476, 474 | 472, 478, 503 |
+| Worst second's p99 at 380,000, ms | 688, 1,678, 1,807 | 956, 2,684, 1,057 |
+| Mixed sizes: peak | 70, 62, 68 | 68, 73, 71 |
+| Worst second's p99 at 53,000, ms | 82, 4,826, 35 | 277, 67, 47 |
+| 40 servers: peak | 263, 262, 270 | 274, 279, 292 |
+| Worst second's p99 at 177,000, ms | 107, 264, 344 | 222, 176, 277 |
+| CPU seconds that the host withheld in all three loads | 30, 171, 40 | 71, 53, 14 |
+
 **The mistake was to tune on one machine.** Three changes to scheduling gained or seemed to gain on the Intel cores, which were shared with compilers. Two were in builds that lost on the EPYC, and the third
 showed no gain. Only the changes that remove work stayed.
 
