@@ -7,9 +7,13 @@
 
 namespace kobalt {
 
-/// The total time that one thread's LinuxEventLoop has spent neither sleeping nor polling.
+/// The total time of the iterations of one thread's LinuxEventLoop, without kIterationOverhead of
+/// each. A loop at half of its capacity is hardly ever idle either, because it then makes the same
+/// system calls for smaller batches. Only the rest of its time is proportional to its load.
 class BusyTime {
  public:
+  static constexpr Duration kIterationOverhead = std::chrono::microseconds(50);
+
   static BusyTime& get_for_this_thread() {
     thread_local BusyTime instance;
     return instance;
@@ -17,7 +21,10 @@ class BusyTime {
 
   void record_wakeup(TimePoint now) { wakeup_time_ = now; }
   void record_wait(TimePoint now) {
-    total_.store(read_total() + (now - wakeup_time_.value_or(now)), std::memory_order_relaxed);
+    const Duration time = now - wakeup_time_.value_or(now) - kIterationOverhead;
+    if (time > Duration::zero()) {
+      total_.store(read_total() + time, std::memory_order_relaxed);
+    }
   }
 
   /// Any thread may call it while the measured one exists.
