@@ -1,5 +1,8 @@
 # Balancing a gateway's threads
 
+**Of what follows, only the number of home threads and the guest driver are in the product.** With the balancing, the main job on 40 servers
+[fell seconds behind](main-job-at-the-limit.md#on-slower-cores) on an AMD machine. The [patch](../experiments/gateway_balance/balance_by_load.patch) keeps it.
+
 All runs are from a 32-core Intel virtual machine with other work on its remaining cores. Its speed changed by a factor of two within
 seconds, so variants alternated in one cluster, in phases of 1 to 3 s. Unless stated, they ran on 12 cores: six servers on tmpfs with
 TLS, one gateway, 4 KiB requests, 70% reads, volumes that were not aged. Rates are in thousand IOPS.

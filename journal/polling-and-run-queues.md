@@ -71,6 +71,9 @@ The rest of the profile is flat: 41% is system calls, and no function has over 5
 
 ## Threads that wait while cores are idle
 
+The two changes of this section gained on an Intel machine, [lost on an AMD one](#on-an-amd-machine), and were undone. They are in
+`experiments/wakeup_throttle/`.
+
 With 40 servers on 32 cores, 10 to 15 threads waited for a core while 5 to 8 cores were idle. The runs below are from a 32-core
 Intel virtual machine whose speed changed by up to 50% within seconds. So variants were switched at run time in one cluster, in 5 to 10
 alternating phases of 0.3 s each. Cells are medians, and ratios are the medians of each round's ratios. A first series with two phases of
@@ -119,7 +122,7 @@ servers and one gateway on 12 cores, and short polls in all rows but the first:
 | That from 10% on | 1.19 | 0.91 | 0.51 | 3.7, 10 |
 | That with 400 µs | 1.13 | 0.94 | 0.53 | 4.4, 7 |
 
-The product has 250 µs and 10%. It requires events of several loops, because a guest at depth 1 would otherwise wait for every delay. A
+The patch has 250 µs and 10%. It requires events of several loops, because a guest at depth 1 would otherwise wait for every delay. A
 server with cores of its own does not wait for them, and is never throttled.
 
 All changes together, for 40 servers on 32 cores, with other processes on up to eight of them:
@@ -138,7 +141,7 @@ instead of six, gave 0.93 of the peak and 206 ms.
 
 At the peak of 40 servers, about 40% of the servers' samples were polls: most of them succeeded within 100 µs, but
 cost more than the sleeps that they saved. With three servers on 12 cores, a read at depth 1 takes 28 µs with polls of 100 µs, 35 µs if the
-servers' last 15 µs, and 45 µs without. So the long polls stay while about half of the cores are idle. With six servers on 32 cores at 470,000
+servers' last 15 µs, and 45 µs without. So the patch keeps the long polls while about half of the cores are idle. With six servers on 32 cores at 470,000
 IOPS, the short polls saved 8% of the CPU time and raised the median from 0.42 to 0.50 ms. With three servers on 12 cores, in 12 phases each:
 
 | Poll, relative to 100 µs | 4 KiB: peak | CPU time at 70% of it | Mixed sizes: peak | CPU time there | CPU time at 70% |
@@ -147,8 +150,28 @@ IOPS, the short polls saved 8% of the CPU time and raised the median from 0.42 t
 | Servers: as long as they have just worked, from 30 to 100 µs | 1.01 | 0.95 | 1.03 | 0.89 | 0.88 |
 | That, and 100 µs in the gateway | 1.04 | 0.97 | 1.07 | 0.90 | 0.95 |
 
+### On an AMD machine
+
+277cdb22 against 75ba4919, alternately, on 32 cores of an otherwise idle AMD EPYC virtual machine (family 25), with 72 guests and 4 s per load. The host
+withheld 2, 87 and 26 s of CPU time from the runs before, and 55, 34 and 28 s from those after. A p99 is the worst second's, in ms.
+
+| | Before | After |
+|---|---|---|
+| 40 servers: peak, thousand IOPS | 267, 233, 284 | 254, 238, 240 |
+| The servers' CPU time per I/O there, µs | 53, 56, 52 | 57, 58, 58 |
+| At 177,000 IOPS: median | 1.2, 2.5, 1.4 | 2.8, 3.0, 3.0 |
+| p99 | 17, 822, 28 | 80, 86, 71 |
+| Six servers: peak | 517, 385, 445 | 261, 442, 457 |
+| At 380,000 IOPS: p99 | 99, 705, 428 | 2,215, 336, 856 |
+| Mixed sizes: peak | 61, 59, 62 | 37, 61, 60 |
+
+A server's I/O costs twice as much there, and the throttle did not lower that. A timer may cost as much as the wake-ups that it replaces, or the gateways may
+sleep too often with short polls. The run does not separate the two changes, and nothing was traced. The next experiment is each change alone on such a machine, and
+then a poll duration and a throttle that follow the measured cost of a sleep. So threads still wait while cores are idle.
+
 ### Wrong guesses
 
+- **That costlier wake-ups make fewer of them gain more.** The AMD machine showed the opposite.
 - **That small batches make a server of 40 expensive.** Halving its sleeps per I/O saved 4% of its CPU time. The loops, with `epoll_wait`, clock reads
   and context switches, have 19% of its samples, and the second `epoll_wait` of the nested instances about 3%. Neither was changed.
 - **That batched system calls would help the gateway.** Its `send` calls have 32% of its samples, but three fifths of that is the receiving side of

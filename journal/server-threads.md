@@ -261,6 +261,8 @@ the last, six times per variant. The medians of the p99 of the first 250 ms, in 
 A thread ran a sleeping owner's loop during the first 150 µs of each cycle. If the connections and the main loop took less than that, it ran the
 disks' loops in every cycle, and their owner never woke. Polling hid that, because an owner that was woken once stayed awake. Without polling, three servers with
 two threads each kept only one busy, and reached 351,000 IOPS against 414,000, like servers with one thread (344,000). The 150 µs now count from the
-thread's last idle time. With short polls, that raised the peak by 3 to 8% in three series, which is within their noise.
+thread's last idle time. With short polls, that raised the peak by 3 to 8% in three series, which is within their noise. With the product's
+long polls, it was not timed alone. It was part of both builds that lost on an AMD machine, so it was undone too. Its
+[patch](../experiments/wakeup_throttle/0-borrow-only-after-idle.patch) precedes that of the throttle.
 
 On 12 cores, six servers gain nothing from being held to one thread: 1.05 of the peak at 4 KiB, and 0.95 at mixed sizes with three times the p99.

@@ -5,7 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// For one step of HelperRotation, the home thread owns chunk 0, and a helper chunks 1 and 2.
+/// For one interval of SpreadPolicy, the home thread owns chunk 0, and a helper chunks 1 and 2.
 class HelperThreadTest : public ClientFixture {
  protected:
   static constexpr Duration kMessageDelay = 5ms;
@@ -15,7 +15,7 @@ class HelperThreadTest : public ClientFixture {
     volume = wait_for_result<std::unique_ptr<Volume>>([&](auto callback) {
                home.attach_volume("disk", proto::ATTACH_FORCE, callback);
              }).value();
-    // The first operation only starts an interval.
+    // The first update of the policy only samples the threads' busy times.
     for (int update_index = 0; update_index < 2; ++update_index) {
       scheduler.run_for(100ms);
       KOBALT_CHECK(read_sectors(0, kBlockBytes));

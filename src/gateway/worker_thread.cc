@@ -1,13 +1,9 @@
 #include "gateway/worker_thread.h"
 
-#include <unistd.h>
-
 #include <functional>
 #include <utility>
 
 #include "io/busy_time.h"
-#include "io/cpu_affinity.h"
-#include "io/machine_load.h"
 #include "security/cluster_runtime.h"
 
 namespace kobalt {
@@ -40,18 +36,12 @@ void WorkerThread::run_loop(GatewayEnvironment& environment, std::promise<Result
   }
   loop_ = &(*runtime)->get_loop();
   SocketServerFactory servers(*loop_, environment.resources);
-  MachineLoad machine_load;
-  const int core_count = count_allowed_cores();
-  if (core_count < ::sysconf(_SC_NPROCESSORS_ONLN)) {
-    machine_load.select_cores(list_allowed_cores());
-  }
   const ClientOptions client_options{
       .tuning = environment.tuning,
       .origin_cache = environment.origin_cache,
       .group = &environment.clients,
       .thread = {std::bind_front(&LinuxEventLoop::post_task, loop_),
-                 std::bind_front(&BusyTime::read_total, &BusyTime::get_for_this_thread()),
-                 std::bind_front(&MachineLoad::measure_idle_cores, &machine_load), core_count}};
+                 std::bind_front(&BusyTime::read_total, &BusyTime::get_for_this_thread())}};
   ExportTable exports((*runtime)->get_context(), environment.options, client_options,
                       environment.host, servers);
   exports_ = &exports;

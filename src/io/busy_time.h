@@ -7,13 +7,9 @@
 
 namespace kobalt {
 
-/// The total time of the iterations of one thread's LinuxEventLoop, without kIterationOverhead of
-/// each. A loop at half of its capacity is hardly ever idle either, because it then makes the same
-/// system calls for smaller batches. Only the rest of its time is proportional to its load.
+/// The total time that one thread's LinuxEventLoop has spent neither sleeping nor polling.
 class BusyTime {
  public:
-  static constexpr Duration kIterationOverhead = std::chrono::microseconds(50);
-
   static BusyTime& get_for_this_thread() {
     thread_local BusyTime instance;
     return instance;
@@ -21,10 +17,7 @@ class BusyTime {
 
   void record_wakeup(TimePoint now) { wakeup_time_ = now; }
   void record_wait(TimePoint now) {
-    const Duration time = now - wakeup_time_.value_or(now) - kIterationOverhead;
-    if (time > Duration::zero()) {
-      total_.store(read_total() + time, std::memory_order_relaxed);
-    }
+    total_.store(read_total() + (now - wakeup_time_.value_or(now)), std::memory_order_relaxed);
   }
 
   /// Any thread may call it while the measured one exists.

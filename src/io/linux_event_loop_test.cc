@@ -84,20 +84,6 @@ TEST(PollingPolicyTest, StopsPollingAfterFailuresExceptForProbes) {
   EXPECT_LT(poll_count, 25);
 }
 
-TEST(PollingPolicyTest, ShortensPollsAsTheCoresFill) {
-  const auto compute = &PollingPolicy::compute_allowed_duration;
-  EXPECT_EQ(compute({.core_count = 32, .runnable_thread_count = 16}), PollingPolicy::kPollDuration);
-  EXPECT_EQ(compute({.core_count = 4, .runnable_thread_count = 3}), PollingPolicy::kPollDuration);
-  EXPECT_EQ(compute({.core_count = 1, .runnable_thread_count = 40, .has_dedicated_cores = true}),
-            PollingPolicy::kPollDuration);
-  EXPECT_EQ(compute({.core_count = 32, .runnable_thread_count = 24}),
-            PollingPolicy::kShortPollDuration);
-  EXPECT_EQ(compute({.core_count = 32, .runnable_thread_count = 40, .idle_core_count = 4}),
-            PollingPolicy::kShortPollDuration);
-  EXPECT_EQ(compute({.core_count = 32, .runnable_thread_count = 40}), Duration::zero());
-  EXPECT_EQ(compute({.core_count = 2, .runnable_thread_count = 2}), Duration::zero());
-}
-
 TEST(PollingPolicyTest, IgnoresFailuresWithAFixedDuration) {
   PollingPolicy policy;
   ASSERT_TRUE(PollingPolicy::set_fixed_duration("2ms"));

@@ -6,7 +6,6 @@
 #include <array>
 #include <iterator>
 #include <limits>
-#include <thread>
 #include <utility>
 
 #include "base/buffer.h"
@@ -18,10 +17,8 @@ namespace {
 
 /// A request passes through a connection's loop, the main loop, a disk's loop, and back.
 constexpr int kPassesPerCycle = 5;
-/// After this much continuous work, waking another thread costs less than running its loop.
+/// After this much work in a cycle, waking another thread costs less than running its loop.
 constexpr Duration kBorrowingDuration = std::chrono::microseconds(150);
-/// A shorter wait has found its events ready.
-constexpr Duration kMinIdleDuration = std::chrono::microseconds(8);
 /// In an event, instead of the index of a loop.
 constexpr std::uint64_t kTimerTag = std::numeric_limits<std::uint64_t>::max();
 constexpr std::uint64_t kWakeupTag = kTimerTag - 1;
@@ -166,15 +163,7 @@ TimePoint LoopThread::run_cycle(TimePoint deadline) {
     next_trim_time_ = time_ + Buffer::kTrimInterval;
     Buffer::trim_pool();
   }
-  if (has_work()) {
-    collect_events(false);
-  } else {
-    const TimePoint wait_start_time = time_;
-    wait_for_work(loops_.empty() ? deadline : std::min(deadline, next_trim_time_));
-    if (time_ - wait_start_time >= kMinIdleDuration) {
-      busy_start_time_ = time_;
-    }
-  }
+  wait_for_work(loops_.empty() ? deadline : std::min(deadline, next_trim_time_));
   cycle_start_time_ = time_;
   state_.store(State::kRunning, std::memory_order_relaxed);
   const bool has_run = run_passes();
@@ -210,19 +199,12 @@ bool LoopThread::has_work() const {
 }
 
 void LoopThread::wait_for_work(TimePoint deadline) {
-  // Other threads of the process could not end the delay.
-  if (const Duration delay = other_loops_.empty()
-                                 ? wakeup_throttle_.choose_delay(time_, cycle_start_time_)
-                                 : Duration::zero();
-      delay > Duration::zero()) {
-    std::this_thread::sleep_for(delay);
-    const std::size_t source_count = collect_events(false);
-    wakeup_throttle_.record_delay(source_count);
-    if (source_count > 0) {
-      return;
-    }
-  } else if (const Duration duration = polling_policy_.choose_poll_duration(time_);
-             duration > Duration::zero()) {
+  if (has_work()) {
+    collect_events(false);
+    return;
+  }
+  if (const Duration duration = polling_policy_.choose_poll_duration(time_);
+      duration > Duration::zero()) {
     const bool has_found_work = poll_for_work(std::min(deadline, time_ + duration));
     polling_policy_.record_poll(has_found_work);
     if (has_found_work) {
@@ -243,14 +225,14 @@ void LoopThread::wait_for_work(TimePoint deadline) {
 
 bool LoopThread::poll_for_work(TimePoint deadline) {
   while (time_ < deadline) {
-    if (collect_events(false) > 0 || has_work()) {
+    if (collect_events(false) || has_work()) {
       return true;
     }
   }
   return false;
 }
 
-std::size_t LoopThread::collect_events(bool is_blocking) {
+bool LoopThread::collect_events(bool is_blocking) {
   std::array<epoll_event, 64> storage;  // NOLINT(*-member-init): few of them are used.
   const std::span<epoll_event> events = wait_for_epoll(epoll_, storage, is_blocking);
   time_ = LinuxEventLoop::read_clock();
@@ -262,7 +244,7 @@ std::size_t LoopThread::collect_events(bool is_blocking) {
       loops_[event.data.u64]->is_turn_requested_ = true;
     }
   }
-  return events.size();
+  return !events.empty();
 }
 
 bool LoopThread::run_passes() {
@@ -307,7 +289,7 @@ void LoopThread::wait_for_borrowed_loop() const {
 bool LoopThread::should_run_loop(const BoundLoop& loop) const {
   const LoopThread* owner = loop.owner_;
   return owner == this || (owner != nullptr && owner->state_ == State::kSleeping &&
-                           time_ - busy_start_time_ < kBorrowingDuration);
+                           time_ - cycle_start_time_ < kBorrowingDuration);
 }
 
 bool LoopThread::run_turn(BoundLoop& loop) {

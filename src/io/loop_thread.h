@@ -9,7 +9,6 @@
 
 #include "base/adaptive_mutex.h"
 #include "io/linux_event_loop.h"
-#include "io/wakeup_throttle.h"
 
 namespace kobalt {
 
@@ -130,8 +129,8 @@ class LoopThread {
   void wait_for_work(TimePoint deadline);
   /// Returns whether a loop has work.
   bool poll_for_work(TimePoint deadline);
-  /// Returns the number of descriptors that had any.
-  std::size_t collect_events(bool is_blocking);
+  /// Returns whether there were any.
+  bool collect_events(bool is_blocking);
   /// Returns whether it ran a turn.
   bool run_passes();
   /// If another thread has an own loop with events, waits for the end of that turn.
@@ -155,13 +154,10 @@ class LoopThread {
   std::vector<Task> tasks_;
   TimePoint time_;
   TimePoint cycle_start_time_;
-  /// The end of the last wait in which the thread was idle.
-  TimePoint busy_start_time_;
   TimePoint next_trim_time_;
   /// Most timers are cancelled, so a pending `timer_` is only ever moved to an earlier time.
   TimePoint expiration_time_ = TimePoint::max();
   PollingPolicy polling_policy_;
-  WakeupThrottle wakeup_throttle_;
   std::atomic<double> cycle_seconds_;
   std::atomic<double> squared_cycle_seconds_;
 

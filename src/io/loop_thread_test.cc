@@ -5,7 +5,6 @@
 #include <atomic>
 #include <latch>
 #include <thread>
-#include <utility>
 
 namespace kobalt {
 namespace {
@@ -24,22 +23,9 @@ class TestLoop final : public BoundLoop {
     request_turn();
   }
 
-  /// Called in a turn. Delivers `task` to `receiver` as a PooledLoop does.
-  void forward_task(TestLoop& receiver, Task task) {
-    std::vector<Task> tasks;
-    tasks.push_back(std::move(task));
-    receiver.deliver_tasks(tasks);
-    receiver_ = &receiver;
-  }
-
  private:
-  void finish_turn(std::vector<BoundLoop*>& receivers) override {
-    if (receiver_ != nullptr) {
-      receivers.push_back(std::exchange(receiver_, nullptr));
-    }
-  }
+  void finish_turn(std::vector<BoundLoop*>& /*receivers*/) override {}
 
-  TestLoop* receiver_ = nullptr;
   std::unique_ptr<LinuxEventLoop> loop_ = LinuxEventLoop::create().value();
 };
 
@@ -95,26 +81,6 @@ TEST_F(LoopThreadTest, OwnerHandlesTheEventsAndTimersThatABorrowedTurnCauses) {
   };
   run_borrowed_task([&] { loop.start_timer(1ms, [&] { loop.run_in_background([] {}, finish); }); });
   EXPECT_NE(thread_id, std::this_thread::get_id());
-}
-
-TEST_F(LoopThreadTest, ThreadWithoutIdleTimeWakesTheOwnerOfTheNextLoop) {
-  TestLoop busy_loop;
-  borrower->assign_loops({.own_loops = {&busy_loop}});
-  const std::jthread owner_thread([this] {
-    while (!is_finished) {
-      owner->run_cycle(TimePoint::max());
-    }
-  });
-  // The owner falls asleep during this long cycle, and a short one follows without a wait.
-  busy_loop.submit_task([] { std::this_thread::sleep_for(5ms); });
-  borrower->run_cycle(TimePoint::min());
-  const auto finish = [this, borrower_id = std::this_thread::get_id()] {
-    EXPECT_NE(std::this_thread::get_id(), borrower_id);
-    is_finished = true;
-    owner->interrupt_wait();
-  };
-  busy_loop.submit_task([&] { busy_loop.forward_task(delayed_loop, finish); });
-  borrower->run_cycle(TimePoint::min());
 }
 
 }  // namespace

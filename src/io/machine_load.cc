@@ -37,22 +37,6 @@ double MachineLoad::measure_idle_cores(TimePoint now) {
                              : 0;
 }
 
-double MachineLoad::measure_wait_ratio() {
-  std::array<char, 128> buffer{};
-  const std::vector<absl::string_view> fields =
-      absl::StrSplit(read_text(schedstat_file_, "thread-self/schedstat", buffer), ' ');
-  ThreadTimes times;
-  if (fields.size() < 2 || !absl::SimpleAtod(fields[0], &times.run_nanoseconds) ||
-      !absl::SimpleAtod(fields[1], &times.wait_nanoseconds)) {
-    return 0;
-  }
-  const ThreadTimes previous = std::exchange(previous_thread_times_, times).value_or(times);
-  const double run_nanoseconds = times.run_nanoseconds - previous.run_nanoseconds;
-  return run_nanoseconds > 0
-             ? (times.wait_nanoseconds - previous.wait_nanoseconds) / run_nanoseconds
-             : 0;
-}
-
 std::optional<double> MachineLoad::read_machine_idle_seconds() {
   double seconds = 0;
   return absl::SimpleAtod(read_field(uptime_file_, "uptime", 1), &seconds) ? std::optional(seconds)

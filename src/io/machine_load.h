@@ -31,16 +31,7 @@ class MachineLoad {
   /// reports the idle time in steps of 10 ms.
   double measure_idle_cores(TimePoint now);
 
-  /// Returns the time that the calling thread has waited for a core since the previous call,
-  /// divided by the time that it has run. Returns 0 if that is unknown. One thread makes all calls.
-  double measure_wait_ratio();
-
  private:
-  struct ThreadTimes {
-    double run_nanoseconds = 0;
-    double wait_nanoseconds = 0;
-  };
-
   struct IdleSample {
     TimePoint time;
     double idle_seconds = 0;
@@ -59,11 +50,9 @@ class MachineLoad {
   /// Empty for all cores.
   std::vector<int> core_ids_;
   FileDescriptor load_file_;
-  FileDescriptor schedstat_file_;
   FileDescriptor stat_file_;
   FileDescriptor uptime_file_;
   std::optional<IdleSample> previous_sample_;
-  std::optional<ThreadTimes> previous_thread_times_;
 };
 
 }  // namespace kobalt

@@ -20,8 +20,6 @@ constexpr int kFailedPollCost = 3;
 constexpr int kProbeInterval = 64;
 constexpr Duration kLoadCheckInterval = std::chrono::milliseconds(20);
 constexpr double kMinIdleCoreCount = 1;
-/// The other threads on the path of one request, which do not make a small machine busy.
-constexpr int kPeerThreadCount = 2;
 
 /// Returns how often the kernel has taken the calling thread's core for another thread.
 std::int64_t read_preemption_count() {
@@ -55,41 +53,31 @@ Duration PollingPolicy::choose_poll_duration(TimePoint now) {
     return Duration::zero();
   }
   waits_since_poll_ = 0;
-  if (now >= next_load_check_time_) {
-    next_load_check_time_ = now + kLoadCheckInterval;
-    allowed_duration_ = compute_allowed_duration(measure_core_load(now));
-  }
-  return allowed_duration_;
+  return has_idle_core(now) ? kPollDuration : Duration::zero();
 }
 
 void PollingPolicy::record_poll(bool has_found_event) {
   credit_ = std::clamp(credit_ + (has_found_event ? 1 : -kFailedPollCost), 0, kMaxCredit);
 }
 
-Duration PollingPolicy::compute_allowed_duration(const CoreLoad& load) {
-  if (load.has_dedicated_cores ||
-      load.runnable_thread_count <
-          std::min(load.core_count, (load.core_count / 2) + kPeerThreadCount)) {
-    return kPollDuration;
+bool PollingPolicy::has_idle_core(TimePoint now) {
+  if (now >= next_load_check_time_) {
+    next_load_check_time_ = now + kLoadCheckInterval;
+    static const auto kMachineCoreCount = static_cast<int>(::sysconf(_SC_NPROCESSORS_ONLN));
+    const int core_count = count_allowed_cores();
+    if (machine_load_.read_runnable_thread_count() < core_count) {
+      has_idle_core_ = true;
+    } else if (core_count < kMachineCoreCount) {
+      // The machine's load says little about the cores of a confined thread.
+      const std::int64_t count = read_preemption_count();
+      has_idle_core_ = std::exchange(preemption_count_, count) == count;
+    } else {
+      // On a busy machine the kernel queues woken threads behind running ones while other cores
+      // are idle. Threads that poll are not woken, so they spread over the cores.
+      has_idle_core_ = machine_load_.measure_idle_cores(now) >= kMinIdleCoreCount;
+    }
   }
-  // On a busy machine the kernel queues woken threads behind running ones while other cores are
-  // idle. Threads that poll are not woken, so they spread over the cores.
-  return load.runnable_thread_count < load.core_count || load.idle_core_count >= kMinIdleCoreCount
-             ? kShortPollDuration
-             : Duration::zero();
-}
-
-PollingPolicy::CoreLoad PollingPolicy::measure_core_load(TimePoint now) {
-  static const auto kMachineCoreCount = static_cast<int>(::sysconf(_SC_NPROCESSORS_ONLN));
-  CoreLoad load{count_allowed_cores(), machine_load_.read_runnable_thread_count()};
-  if (load.core_count < kMachineCoreCount) {
-    // The machine's load says little about the cores of a confined thread.
-    const std::int64_t count = read_preemption_count();
-    load.has_dedicated_cores = std::exchange(preemption_count_, count) == count;
-  } else if (load.runnable_thread_count >= load.core_count) {
-    load.idle_core_count = machine_load_.measure_idle_cores(now);
-  }
-  return load;
+  return has_idle_core_;
 }
 
 }  // namespace kobalt

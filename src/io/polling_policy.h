@@ -16,24 +16,7 @@ namespace kobalt {
 /// journal/event-loop.md and journal/polling-and-run-queues.md have the measurements.
 class PollingPolicy {
  public:
-  /// While about half of the cores are idle, CPU time is spent on lower latency.
   static constexpr Duration kPollDuration = std::chrono::microseconds(100);
-  /// On a busier machine, a poll may cost about as much CPU time as a sleep and its wake-up.
-  static constexpr Duration kShortPollDuration = std::chrono::microseconds(30);
-
-  struct CoreLoad {
-    /// Those on which the thread may run.
-    int core_count = 0;
-    /// Of the whole machine.
-    int runnable_thread_count = 0;
-    /// The thread is confined to some of the machine's cores, and no other has preempted it.
-    bool has_dedicated_cores = false;
-    /// Matters only if the runnable threads are at least as many as the cores.
-    double idle_core_count = 0;
-  };
-
-  /// Returns the longest poll that `load` allows.
-  static Duration compute_allowed_duration(const CoreLoad& load);
 
   /// Makes every loop of the process poll for a fixed duration before each sleep, whatever that
   /// costs. `text` is the value of --busy-poll. A duration of zero restores the default.
@@ -44,14 +27,14 @@ class PollingPolicy {
   void record_poll(bool has_found_event);
 
  private:
-  CoreLoad measure_core_load(TimePoint now);
+  bool has_idle_core(TimePoint now);
 
   int credit_ = 0;
   int waits_since_poll_ = 0;
   std::int64_t preemption_count_ = 0;
   MachineLoad machine_load_;
   TimePoint next_load_check_time_;
-  Duration allowed_duration_{};
+  bool has_idle_core_ = false;
 };
 
 }  // namespace kobalt

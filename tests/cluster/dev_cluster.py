@@ -1,5 +1,6 @@
 """A development cluster, driven through the `kobalt` command line."""
 
+import contextlib
 import json
 import os
 import re
@@ -246,7 +247,11 @@ class DevCluster:
             descriptors.append(os.pidfd_open(processes[name]["pid"]))
         for descriptor in descriptors:
             signal.pidfd_send_signal(descriptor, signal_number)
-        for name, descriptor in zip(names, descriptors, strict=True):
+        self.wait_for_exits(dict(zip(names, descriptors, strict=True)))
+
+    def wait_for_exits(self, descriptors):
+        """Closes the pidfd of each process name in `descriptors`."""
+        for name, descriptor in descriptors.items():
             assert select.select([descriptor], [], [], TIMEOUT_SECONDS)[0], f"{name} did not exit"
             os.close(descriptor)
             self.expected_exits.add(name)
@@ -270,8 +275,14 @@ class DevCluster:
         """Kills every process and deletes everything but the logs."""
         if not self.config_path.exists():
             return
-        processes = self.list_processes()
-        self.kill_processes(*(name for name, entry in processes.items() if entry["pid"]))
+        descriptors = {}
+        for name, entry in self.list_processes().items():
+            # A process may exit by itself after the listing, which check_no_crash judges.
+            with contextlib.suppress(ProcessLookupError):
+                if entry["pid"]:
+                    descriptors[name] = os.pidfd_open(entry["pid"])
+                    signal.pidfd_send_signal(descriptors[name], signal.SIGKILL)
+        self.wait_for_exits(descriptors)
         shutil.rmtree(self.read_config()["runtime_directory"], ignore_errors=True)
         for path in self.directory.rglob("*"):
             if path.is_file() and path.suffix != ".log":

@@ -79,7 +79,9 @@ def test_disk_that_appears_after_a_second_founding_is_kept(start_cluster, is_dam
     cluster.wait_until_healthy()
     if is_damaged:
         flip_bits([path], lambda offset, block: offset >= DATA_AREA_OFFSET_BYTES and any(block))
-    expected_data = path.read_bytes()[DATA_AREA_OFFSET_BYTES:]
+    # Opening an intact store writes a block of its log.
+    start_bytes = 0 if is_damaged else DATA_AREA_OFFSET_BYTES
+    expected_data = path.read_bytes()[start_bytes:]
     assert "no record of it" in cluster.run_refused("disk", "add", path, "--server", 1)
     if is_damaged:
         # The disk appears at a path that the server already lists, in place of a blank one.
@@ -92,7 +94,7 @@ def test_disk_that_appears_after_a_second_founding_is_kept(start_cluster, is_dam
         wait_until(
             lambda: "no record of it" in cluster.run_kobalt("disk", "list").stdout, "a refusal"
         )
-    is_unchanged = path.read_bytes()[DATA_AREA_OFFSET_BYTES:] == expected_data
+    is_unchanged = path.read_bytes()[start_bytes:] == expected_data
     assert is_unchanged
 
 

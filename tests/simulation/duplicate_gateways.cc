@@ -33,8 +33,8 @@ void DuplicateGateways::verify_exports() {
   }
   require_condition(!fleet_.get_nodes().back().has_exports(), "the duplicate gets no volume");
   const bool was_overridden =
-      std::exchange(quorum_override_count_, simulation_.quorum_override_count) !=
-      simulation_.quorum_override_count;
+      std::exchange(outdated_override_count_, simulation_.outdated_override_count) !=
+      simulation_.outdated_override_count;
   if (!fleet_.try_write(client_)) {
     require_condition(was_overridden, "the original gateway keeps its volume");
     // An attach is refused while two running gateways have the name.

@@ -25,7 +25,7 @@ class DuplicateGateways {
   Simulation& simulation_;
   HypervisorFleet fleet_;
   ReconnectingClient client_;
-  int quorum_override_count_ = 0;
+  int outdated_override_count_ = 0;
 };
 
 }  // namespace kobalt

@@ -48,6 +48,7 @@ void override_commit_quorum(Simulation& simulation) {
   simulation.cluster.wait_until("there is a commit quorum", [&] {
     const auto reply = simulation.cluster.get_operator().execute_request(kOverrideQuorum, request);
     request.set_outage_token(reply.outage_token());
+    simulation.outdated_override_count += reply.may_be_outdated() ? 1 : 0;
     return reply.refusal_reason().empty();
   });
   accept_unverified_volumes(simulation);
@@ -67,7 +68,6 @@ void override_quorum_of_wiped_servers(Simulation& simulation) {
   simulation.scheduler.run_for(std::chrono::seconds(15));
   if (!has_quorum_without(read_etcd_state(simulation), simulation.wiped_server_ids)) {
     override_commit_quorum(simulation);
-    ++simulation.quorum_override_count;
   }
 }
 

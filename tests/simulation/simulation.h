@@ -35,8 +35,8 @@ struct Simulation {
   std::unique_ptr<VoteChecker> vote_checker;
   /// Not empty once a random fault has wiped two servers at once, which can end the commit quorum.
   std::set<ServerId> wiped_server_ids;
-  /// The overrides of the commit quorum that followed. Each may fence every attachment.
-  int quorum_override_count = 0;
+  /// Rises when a leader warns that an override of the commit quorum will fence every attachment.
+  int outdated_override_count = 0;
   /// The machines that random faults have given a copy of a server's disks.
   std::map<ServerId, std::unique_ptr<ServerNode>> server_copies;
   /// The deleted volumes whose data must remain for their clones.

@@ -1,5 +1,7 @@
 #include "client/attachment/chunk_router.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -10,12 +12,6 @@ namespace {
 
 /// Bounds the table of owners at 16 MiB. The chunks beyond 64 TiB stay on the attachment's thread.
 constexpr ChunkIndex kMaxMovableChunkCount = 1U << 24;
-/// A volume is busy from this many operations in one interval, until it has under a quarter of
-/// them.
-constexpr std::uint64_t kBusyOperationCount = 64;
-constexpr Duration kRateInterval = std::chrono::milliseconds(100);
-/// This many blocks cost about as much as an operation.
-constexpr std::size_t kBlocksPerOperation = 4;
 
 }  // namespace
 
@@ -26,8 +22,8 @@ ChunkRouter::ChunkRouter(OperationDriver& driver, ChunkStates& chunks,
       listener_(listener),
       host_(host),
       home_index_(host != nullptr ? host->get_member_index() : 0),
-      mode_(host != nullptr ? host->get_group().get_mode() : SpreadMode::kNever),
-      rotation_(home_index_, chunks.attachment.volume_id) {
+      policy_(home_index_, host != nullptr ? host->get_group().get_mode() : SpreadMode::kNever,
+              chunks.attachment.volume_id) {
   if (host_ != nullptr) {
     router_id_ = host_->add_router(std::bind_front(&ChunkRouter::handle_results, this));
   }
@@ -110,8 +106,13 @@ bool ChunkRouter::route_chunk(ChunkIndex chunk_index, std::size_t block_count, b
   if (host_ == nullptr || chunks_.attachment.is_fenced) {
     return false;
   }
+  operation_count_ += SpreadPolicy::count_operations(block_count);
+  if (const TimePoint now = driver_.get_loop().get_time();
+      now >= update_time_ + SpreadPolicy::kInterval) {
+    update_policy(now);
+  }
   const std::size_t owner = get_owner(chunk_index);
-  const std::size_t selected = select_thread(chunk_index, block_count);
+  const std::size_t selected = policy_.select_thread(chunk_index);
   has_moved = selected != owner && chunk_index < kMaxMovableChunkCount &&
               (owner == home_index_ ? driver_.is_chunk_idle(chunk_index)
                                     : !remote_chunks_.contains(chunk_index));
@@ -121,22 +122,28 @@ bool ChunkRouter::route_chunk(ChunkIndex chunk_index, std::size_t block_count, b
   return (has_moved ? selected : owner) != home_index_;
 }
 
-std::size_t ChunkRouter::select_thread(ChunkIndex chunk_index, std::size_t block_count) {
-  const TimePoint now = driver_.get_loop().get_time();
-  interval_start_time_ = interval_start_time_.value_or(now);
-  if (const auto interval_count = (now - *interval_start_time_) / kRateInterval;
-      interval_count > 0) {
-    interval_start_time_ = now;
-    is_busy_ &= std::exchange(operation_count_, 0) / interval_count >= kBusyOperationCount / 4;
-    if (mode_ == SpreadMode::kRotating) {
-      rotation_.rotate_helpers(host_->get_group().sample_members().size());
+void ChunkRouter::update_policy(TimePoint now) {
+  const std::chrono::duration<double> elapsed = now - std::exchange(update_time_, now);
+  const double operation_rate = std::exchange(operation_count_, 0) / elapsed.count();
+  const auto previous_times = std::exchange(busy_times_, host_->get_group().read_busy_times());
+  if (previous_times.size() != busy_times_.size()) {
+    return;
+  }
+  std::vector<double> loads(busy_times_.size(), 1);
+  for (std::size_t index = 0; index < loads.size(); ++index) {
+    if (busy_times_[index]) {
+      loads[index] = (*busy_times_[index] - *previous_times[index]) / elapsed;
     }
   }
-  operation_count_ += 1 + block_count / kBlocksPerOperation;
-  is_busy_ |= operation_count_ >= kBusyOperationCount;
-  return mode_ == SpreadMode::kByLoad && is_busy_
-             ? host_->select_thread(chunks_.attachment.volume_id, chunk_index, now)
-             : rotation_.select_thread(chunk_index);
+  const bool may_add_helper = now >= host_->get_last_spread_time() + SpreadPolicy::kInterval;
+  if (const std::optional<std::size_t> helper =
+          policy_.update_helpers(loads, operation_rate, may_add_helper)) {
+    host_->record_spread(now);
+    spdlog::debug("volume '{}' has helper_count={}", chunks_.attachment.name,
+                  policy_.get_helper_count());
+    batches_[*helper].map_update = chunks_.cluster.get_map_history().encode_update(0);
+    batches_[*helper].founding_id = chunks_.cluster.get_founding_id();
+  }
 }
 
 std::size_t ChunkRouter::get_owner(ChunkIndex chunk_index) const {
@@ -191,7 +198,7 @@ void ChunkRouter::submit_operation(Operation operation, bool has_moved) {
 }
 
 void ChunkRouter::queue_for_shard(std::size_t member_index, ShardOperation operation) {
-  batches_[member_index].operations.push_back(std::move(operation));
+  batches_.at(member_index).operations.push_back(std::move(operation));
   if (!std::exchange(is_send_scheduled_, true)) {
     driver_.get_loop().defer_task(lifetime_.guard([this] { send_batches(); }));
   }

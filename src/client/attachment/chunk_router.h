@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "client/attachment/helper_rotation.h"
 #include "client/attachment/shard_host.h"
+#include "client/attachment/spread_policy.h"
 
 namespace kobalt {
 
@@ -72,8 +72,7 @@ class ChunkRouter {
 
   /// Moves the chunk if that is due and possible. Returns whether another thread owns it.
   bool route_chunk(ChunkIndex chunk_index, std::size_t block_count, bool& has_moved);
-  /// Counts the operation, and returns the thread that should own its chunk.
-  std::size_t select_thread(ChunkIndex chunk_index, std::size_t block_count);
+  void update_policy(TimePoint now);
   [[nodiscard]] std::size_t get_owner(ChunkIndex chunk_index) const;
   void set_owner(ChunkIndex chunk_index, std::size_t member_index);
 
@@ -94,13 +93,11 @@ class ChunkRouter {
   std::size_t home_index_;
   ShardHost::RouterId router_id_ = 0;
 
-  SpreadMode mode_;
-  HelperRotation rotation_;
-  /// The chunks of a volume that is not busy stay on this thread, which spares it the shards.
-  bool is_busy_ = false;
-  /// Since `interval_start_time_`.
+  SpreadPolicy policy_;
+  /// Since the policy's last update.
   std::uint64_t operation_count_ = 0;
-  std::optional<TimePoint> interval_start_time_;
+  TimePoint update_time_;
+  std::vector<std::optional<Duration>> busy_times_;
 
   /// The member index by chunk. This thread owns the chunks beyond its end.
   std::vector<std::uint8_t> owners_;

@@ -23,11 +23,6 @@ void ClientGroup::remove_member(std::size_t member_index) {
   members_[member_index] = {};
 }
 
-void ClientGroup::set_has_volumes(std::size_t member_index, bool has_volumes) {
-  const std::scoped_lock lock(mutex_);
-  members_[member_index].has_volumes = has_volumes;
-}
-
 void ClientGroup::post_task(std::size_t member_index, absl::AnyInvocable<void(ShardHost&)> task) {
   const std::shared_lock lock(mutex_);
   if (members_[member_index].host == nullptr) {
@@ -44,15 +39,15 @@ void ClientGroup::post_task(std::size_t member_index, absl::AnyInvocable<void(Sh
   });
 }
 
-std::vector<std::optional<ClientGroup::Sample>> ClientGroup::sample_members() {
+std::vector<std::optional<Duration>> ClientGroup::read_busy_times() {
   const std::shared_lock lock(mutex_);
-  std::vector<std::optional<Sample>> samples(members_.size());
+  std::vector<std::optional<Duration>> times(members_.size());
   for (std::size_t index = 0; index < members_.size(); ++index) {
-    if (const Member& member = members_[index]; member.host != nullptr) {
-      samples[index] = {member.thread.read_busy_time(), member.has_volumes};
+    if (members_[index].host != nullptr) {
+      times[index] = members_[index].thread.read_busy_time();
     }
   }
-  return samples;
+  return times;
 }
 
 }  // namespace kobalt

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -13,78 +10,61 @@
 
 namespace kobalt {
 
-/// Chooses the threads that serve the chunks of one *home* thread's volumes. The chunks are divided
-/// into slots. A saturated thread passes slots to a *helper*, and the home thread takes them back
-/// once it has capacity, because more threads make smaller batches. For the same reason no further
-/// thread is used while one of those in use has capacity. journal/gateway-balance.md has the
-/// figures.
+enum class SpreadMode : std::uint8_t {
+  kByLoad,
+  /// The control in benchmarks. See journal/client-threads.md.
+  kNever,
+  /// For fault tests, whose loads saturate no thread: the helpers change in every interval.
+  kRotating,
+};
+
+/// Chooses the threads that serve one volume. A volume gets a *helper* when a thread of its own has
+/// no idle time left, because below that point more threads only make smaller batches. It loses one
+/// when the others could do all the work. All volumes prefer the same helpers, for the same reason.
 class SpreadPolicy {
  public:
-  static constexpr Duration kInterval = std::chrono::milliseconds(20);
-  static constexpr std::size_t kSlotCount = 24;
-  /// The intervals after a move until the mean loads show its effect.
-  static constexpr std::int64_t kSettleCount = 3;
-  /// The intervals without saturation until slots return. It is long, because each chunk that moves
-  /// costs a comparison of digests.
-  static constexpr std::int64_t kConsolidationDelayCount = 50;
+  static constexpr Duration kInterval = std::chrono::milliseconds(100);
+  static constexpr std::size_t kMaxHelperCount = 4;
+  /// A volume with fewer operations per second gets no helper. A thread that many such volumes
+  /// saturate sends large batches, which halve the cost of a request in the gateway.
+  static constexpr double kMinOperationRate = 25000;
 
-  struct ThreadState {
-    /// The share of the time that is its BusyTime.
-    double load = 0;
-    /// Otherwise it is a *spare* thread, which runs only as a helper.
-    bool has_volumes = false;
-  };
-
-  /// `core_count` is that of the cores on which the threads may run.
-  SpreadPolicy(std::size_t home_index, int core_count);
-
-  /// The arguments describe the last interval. Spare threads have slots only while cores are idle,
-  /// because they would displace other threads. `measure_idle_cores` returns the mean number since
-  /// its previous call, and is not called under a light load.
-  void update_slots(std::span<const ThreadState> threads,
-                    absl::FunctionRef<double()> measure_idle_cores);
-
-  [[nodiscard]] std::size_t select_thread(VolumeId volume_id, ChunkIndex chunk_index) const {
-    constexpr std::size_t kVolumeStride = 7;
-    return owners_[(kVolumeStride * volume_id + chunk_index) % kSlotCount];
+  /// Returns the number of operations that a request counts as. A large one gains most from a
+  /// helper, because passing it to another thread costs no more than passing a small one.
+  [[nodiscard]] static constexpr std::size_t count_operations(std::size_t block_count) {
+    constexpr std::size_t kMinLargeBlockCount = 4;
+    return 1 + (block_count >= kMinLargeBlockCount ? 2 * block_count : 0);
   }
 
-  [[nodiscard]] std::size_t count_slots(std::size_t thread_index) const;
+  /// `home_index` is the volume's own thread. `seed` orders the helpers of SpreadMode::kRotating.
+  SpreadPolicy(std::size_t home_index, SpreadMode mode, std::size_t seed)
+      : home_index_(home_index), mode_(mode), seed_(seed) {}
+
+  /// `loads` has each thread's busy fraction of the last interval. Returns any new helper.
+  /// `may_add_helper` is false if `loads` does not yet show the effect of another volume's helper.
+  std::optional<std::size_t> update_helpers(std::span<const double> loads, double operation_rate,
+                                            bool may_add_helper);
+
+  [[nodiscard]] std::size_t get_helper_count() const { return helpers_.size(); }
+
+  /// Returns the thread that should serve a chunk. The home thread handles every request's guest
+  /// side, so it keeps chunks only beside a single helper.
+  [[nodiscard]] std::size_t select_thread(ChunkIndex chunk_index) const {
+    if (helpers_.size() > 1) {
+      return helpers_[chunk_index % helpers_.size()];
+    }
+    return helpers_.empty() || chunk_index % 3 == 0 ? home_index_ : helpers_.front();
+  }
 
  private:
-  /// Moving means of a thread's load. The short one shows the effect of a move, and the long one
-  /// tells a difference between threads from noise.
-  struct MeanState {
-    double load = 0;
-    double long_term_load = 0;
-    bool has_volumes = false;
-  };
-
-  void record_interval(std::span<const ThreadState> threads,
-                       absl::FunctionRef<double()> measure_idle_cores);
-  [[nodiscard]] double get_load(std::size_t index) const { return threads_[index].load; }
-  /// Returns by how much both means of the first thread exceed those of the second.
-  [[nodiscard]] double get_excess_load(std::size_t first_index, std::size_t second_index) const;
-  [[nodiscard]] std::optional<std::size_t> find_target(std::size_t source_index) const;
-  /// Takes a slot from a home thread that is as loaded as this one. Otherwise home threads would
-  /// end up serving each other's chunks.
-  void reclaim_slot();
-  /// Moves some slots of one helper to the home thread or another helper, if that has capacity.
-  void consolidate_slots();
-  void move_slots(std::size_t source_index, std::size_t target_index, std::size_t slot_count);
+  std::optional<std::size_t> rotate_helpers(std::size_t thread_count);
+  [[nodiscard]] std::optional<std::size_t> find_idle_thread(std::span<const double> loads,
+                                                            std::size_t first_index) const;
 
   std::size_t home_index_;
-  /// The idle cores from which a spare thread gets slots.
-  double min_idle_core_count_;
-  /// The thread of each slot.
-  std::array<std::size_t, kSlotCount> owners_{};
-  std::vector<MeanState> threads_;
-  /// A moving mean that starts at 0, because the other programs' threads need some time to follow a
-  /// new load. It has no value under a light load.
-  std::optional<double> idle_core_count_;
-  /// The intervals since the last move, and since an owner was saturated.
-  std::int64_t stable_count_ = kSettleCount;
-  std::int64_t unsaturated_count_ = 0;
+  SpreadMode mode_;
+  std::size_t seed_;
+  std::vector<std::size_t> helpers_;
 };
 
 }  // namespace kobalt

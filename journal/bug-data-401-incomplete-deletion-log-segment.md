@@ -1,4 +1,4 @@
-# A new segment of a deletion log could count as complete too early
+# DATA-401: a new segment of a deletion log could count as complete too early
 
 - **Found by.** A reading of the code for [speed work](snapshot-rotation.md), by a model. It was not reproduced on a cluster.
 - **Symptom.** After a recovery from an outdated archive, the leader could miss a deleted snapshot in one disk's log.
