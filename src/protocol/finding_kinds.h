@@ -141,9 +141,9 @@ inline constexpr auto kFindingKinds = [] {
       {"key_store", kDegraded, kIsLogged,
        "Repair the file system or the permissions of the server's key directory."},
       // Backups
-      {"backup_overdue", kNotice, kIsLogged, "Read the errors in `kobalt backup status`."},
+      {"backup_overdue", kDegraded, kIsLogged, "Read the errors in `kobalt backup status`."},
       {"backup_retention_failed", kNotice, kIsLogged, "Read the errors in `kobalt backup status`."},
-      {"no_backup_worker", kNotice, kIsLogged, "Start `kobalt backup worker`."},
+      {"no_backup_worker", kDegraded, kIsLogged, "Start `kobalt backup worker`."},
   });
 }();
 

@@ -17,9 +17,6 @@
 namespace kobalt {
 namespace {
 
-/// Begins the name under which a job attaches a detached volume to complete its snapshot.
-constexpr std::string_view kSnapshotHolderPrefix = "backup job ";
-
 VolumeReference get_reference(const proto::BackupJobVolume& volume) {
   return {volume.name(), volume.volume_id()};
 }
@@ -28,10 +25,6 @@ bool takes_snapshots(const proto::BackupJob& job) { return job.volumes(0).snapsh
 
 std::string get_own_snapshot_name(const proto::BackupJob& job) {
   return get_backup_snapshot_prefix(job.target_name()) + format_job_id(job.job_id());
-}
-
-std::string get_snapshot_holder(const proto::BackupJob& job) {
-  return std::string(kSnapshotHolderPrefix) + format_job_id(job.job_id());
 }
 
 /// This job has the volume's lock, so the worker of a job that holds the volume has stopped.
