@@ -72,6 +72,10 @@ groups:
         expr: max without (instance) (kobalt_cluster_findings{kind="gateway_down"})
         labels: {severity: warning}
         annotations: {summary: *summary, runbook: "runbook.md#gateway_down"}
+      - alert: KobaltExportsFailing
+        expr: max without (instance) (kobalt_cluster_findings{kind="exports_failing"})
+        labels: {severity: warning}
+        annotations: {summary: *summary, runbook: "runbook.md#exports_failing"}
       - alert: KobaltWritesUnchecked
         expr: max without (instance) (kobalt_cluster_findings{kind="unchecked_writes"})
         for: 1h

@@ -33,7 +33,10 @@ kobalt_client::kobalt_client(std::unique_ptr<kobalt::ClusterRuntime> runtime,
       client_(runtime_->get_context(), {.monitor_addresses = config.monitor_addresses,
                                         .holder_name = std::move(holder_name),
                                         .tuning = {.site = config.site}}),
-      fork_count_(get_fork_count()) {}
+      fork_count_(get_fork_count()) {
+  // The loop runs only inside kobalt_wait_completions.
+  client_.exclude_pauses_from_timeouts();
+}
 
 bool kobalt_client::is_inherited() const { return fork_count_ != get_fork_count(); }
 

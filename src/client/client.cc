@@ -109,6 +109,10 @@ std::unique_ptr<Volume> Client::continue_snapshot(const proto::AttachmentCheckpo
 
 void Client::refresh_settings() { context_->leases.renew_early(); }
 
+void Client::exclude_pauses_from_timeouts() {
+  attacher_->get_monitors().exclude_pauses_from_timeouts();
+}
+
 ClientStatistics Client::collect_statistics() const { return context_->meter.collect_statistics(); }
 
 void Client::attach_shareable_volume(const std::string& name, proto::AttachMode mode,

@@ -60,6 +60,9 @@ class Client {
   /// Makes the attachments learn of a resize or a snapshot now, not at their next lease renewal.
   void refresh_settings();
 
+  /// See MonitorChannel::exclude_pauses_from_timeouts.
+  void exclude_pauses_from_timeouts();
+
   /// Like attach_volume, but the result is a SharedVolume, which can migrate. ATTACH_HANDOVER makes
   /// this client the second one of a migration. With that mode and with ATTACH_RESUME the call
   /// completes at once, and operations wait for the attachment. With the other modes,

@@ -45,6 +45,8 @@ inline constexpr auto kFindingKinds = [] {
        "Check the range in the guest, then run `kobalt damage clear-quarantine`."},
       {"gateway_down", kNotice, kIsLogged,
        "Start the gateway, or take its volumes with `kobalt volume detach --force`."},
+      {"exports_failing", kDegraded, kIsLogged,
+       "Remove the cause that the text names, such as a full runtime_directory."},
       {"unchecked_writes", kDegraded, kDelaysWait,
        "Wait for the servers to compare their replicas."},
       // Replicas

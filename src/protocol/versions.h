@@ -53,6 +53,7 @@ enum class Feature : std::uint8_t {
   kBackupIncarnations,
   kDeletionLogs,
   kResolvedOriginNames,
+  kInheritedSessionTokens,
 };
 
 constexpr ClusterVersion get_required_version(Feature feature) {
@@ -76,6 +77,7 @@ constexpr ClusterVersion get_required_version(Feature feature) {
     case Feature::kBackupIncarnations:
     case Feature::kDeletionLogs:
     case Feature::kResolvedOriginNames:
+    case Feature::kInheritedSessionTokens:
       return ClusterVersion::kVersion4;
   }
   return kCurrentVersion;

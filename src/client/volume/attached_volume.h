@@ -71,6 +71,7 @@ class AttachedVolume final : public Volume {
 
   /// See Attachment.
   void call_when_writable(Task task) { attachment_.call_when_writable(std::move(task)); }
+  void stop_renewals() { attachment_.stop_renewals(); }
   [[nodiscard]] RateLimit& get_rate_limit() { return admission_.get_rate_limit(); }
   [[nodiscard]] TimePoint get_read_progress_time() const {
     return transfer_.get_read_progress_time();

@@ -11,32 +11,37 @@ constexpr Duration kAttachTimeout = std::chrono::seconds(30);
 
 }  // namespace
 
-void Attacher::attach_volume(proto::AttachVolumeRequest request, Callback<Attached> callback) {
+void Attacher::attach_volume(proto::AttachVolumeRequest request, Callback<Attached> callback,
+                             Task grant_handler) {
   request.set_holder(holder_name_);
   request.set_lock_id(lock_id_);
   request.set_request_token(get_loop().generate_random());
-  send_request(std::move(request), std::move(callback));
+  send_request(std::move(request), std::move(callback), std::move(grant_handler));
 }
 
-void Attacher::send_request(proto::AttachVolumeRequest request, Callback<Attached> callback) {
+void Attacher::send_request(proto::AttachVolumeRequest request, Callback<Attached> callback,
+                            Task grant_handler) {
   request.set_known_epoch(context_.servers.get_map().epoch);
   if (!context_.servers.get_map().servers.empty()) {
     request.set_founding_id(context_.servers.get_cluster().get_founding_id().value_or(0));
   }
   get_monitors().call_method(
       kAttachVolume, request, kAttachTimeout,
-      [this, request,
+      [this, request, grant_handler = std::move(grant_handler),
        callback = std::move(callback)](const Result<proto::AttachVolumeReply>& reply) mutable {
         if (reply && context_.servers.get_map().epoch < request.known_epoch()) {
           // The client has returned to an earlier epoch (rule R2), to which the update does not
           // apply.
-          send_request(std::move(request), std::move(callback));
+          send_request(std::move(request), std::move(callback), std::move(grant_handler));
           return;
         }
         const Result<void> accepted = reply ? accept_reply(*reply) : forward_error(reply);
         if (!accepted) {
           callback(forward_error(accepted));
           return;
+        }
+        if (grant_handler) {
+          grant_handler();
         }
         get_loop().start_timer(
             Duration(is_mutated("r8_skip_lease_wait") ? 0 : reply->lease_wait_nanoseconds()),

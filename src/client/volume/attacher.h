@@ -26,8 +26,10 @@ class Attacher {
 
   /// Fills in the fields that identify the sender. Completes once every earlier lease on the volume
   /// has been released or has expired (rule R8), and Attachment::call_when_writable allows it.
-  /// Fails with kConflict if a handover is deferred.
-  void attach_volume(proto::AttachVolumeRequest request, Callback<Attached> callback);
+  /// Fails with kConflict if a handover is deferred. `grant_handler` runs when the monitors have
+  /// granted the attachment, before that sends any request.
+  void attach_volume(proto::AttachVolumeRequest request, Callback<Attached> callback,
+                     Task grant_handler = nullptr);
 
   /// Rule R14: continues the attachment of `checkpoint` without the monitors. Requires a map. For a
   /// snapshot, it completes inside the call.
@@ -42,7 +44,8 @@ class Attacher {
   [[nodiscard]] ClientMeter& get_meter() const { return context_.meter; }
 
  private:
-  void send_request(proto::AttachVolumeRequest request, Callback<Attached> callback);
+  void send_request(proto::AttachVolumeRequest request, Callback<Attached> callback,
+                    Task grant_handler);
   void start_attachment(const proto::VolumeInfo& info, AttachmentGrant grant,
                         Callback<Attached> callback);
   [[nodiscard]] Result<void> accept_reply(const proto::AttachVolumeReply& reply);

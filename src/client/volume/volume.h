@@ -68,6 +68,8 @@ class Volume {
   [[nodiscard]] virtual bool is_fenced() const = 0;
   /// Whether a forced attach may have succeeded although is_fenced is false. A read finds out.
   [[nodiscard]] virtual bool may_be_fenced() const { return false; }
+  /// Whether another client may take the volume over without a forced attach.
+  [[nodiscard]] virtual bool is_migrating() const { return false; }
   /// Whether another client has been the writer at any time in `generation` or a later one.
   [[nodiscard]] virtual bool has_other_writer_since(Generation /*generation*/) const {
     return false;

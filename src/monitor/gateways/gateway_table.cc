@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/label.h"
 #include "base/map_lookup.h"
 #include "base/mutation.h"
 
@@ -42,6 +43,27 @@ bool GatewayTable::record_crash(const std::string& name, std::uint64_t crash_id)
   }
   entry.next_crash_log_time = clock_.get_running_time() + kMinCrashLogInterval;
   return true;
+}
+
+void GatewayTable::record_failed_exports(const proto::GatewayReport& report) {
+  if (report.failed_export_count() == 0) {
+    export_failures_.erase(report.gateway().name());
+    return;
+  }
+  const std::string& error = report.export_error();
+  export_failures_[report.gateway().name()] =
+      fmt::format("cannot serve {} volume(s) or snapshot(s): {}", report.failed_export_count(),
+                  is_valid_label(error) ? error : "see its log");
+}
+
+std::vector<std::pair<std::string, std::string>> GatewayTable::list_export_failures() const {
+  std::vector<std::pair<std::string, std::string>> failures;
+  for (const auto& [name, description] : export_failures_) {
+    if (count_running(name) > 0) {
+      failures.emplace_back(name, description);
+    }
+  }
+  return failures;
 }
 
 GatewayTable::Liveness GatewayTable::get_liveness(const proto::GatewayIdentity& gateway) const {

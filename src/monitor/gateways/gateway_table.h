@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -40,6 +41,11 @@ class GatewayTable {
   /// repetition is not logged, and a gateway that keeps crashing only once a minute.
   bool record_crash(const std::string& name, std::uint64_t crash_id);
 
+  /// Notes the failed exports of a gateway whose contact was just recorded.
+  void record_failed_exports(const proto::GatewayReport& report);
+  /// Returns the name of each running gateway that reports failed exports, with their description.
+  [[nodiscard]] std::vector<std::pair<std::string, std::string>> list_export_failures() const;
+
   [[nodiscard]] Liveness get_liveness(const proto::GatewayIdentity& gateway) const;
   /// Returns the number of running gateways with this name.
   [[nodiscard]] std::size_t count_running(const std::string& name) const;
@@ -63,6 +69,8 @@ class GatewayTable {
   const ServerTracker& clock_;
   Duration silence_timeout_;
   absl::btree_map<std::string, Entry> entries_;
+  /// By the gateway's name.
+  absl::btree_map<std::string, std::string> export_failures_;
 };
 
 }  // namespace kobalt

@@ -71,6 +71,11 @@ void HolderTable::expire_reports() {
 void HolderTable::add_to_status(proto::ClusterStatus& status) const {
   add_stalled_volumes(status);
   add_silent_holders(status);
+  std::vector<proto::Finding> findings;
+  for (const auto& [name, description] : gateways_.list_export_failures()) {
+    findings.push_back(make_finding("exports_failing", "gateway " + name, description));
+  }
+  add_findings(findings, status);
 }
 
 void HolderTable::add_stalled_volumes(proto::ClusterStatus& status) const {

@@ -21,6 +21,8 @@ constexpr Duration kMaxRoundDelay = std::chrono::milliseconds(400);
 /// A corrupted handshake looks like an incompatible peer, so one round proves nothing.
 constexpr std::size_t kRefusedRoundCount = 2;
 
+constexpr Duration kPauseCheckInterval = std::chrono::milliseconds(500);
+
 bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kNotLeader || code == ErrorCode::kUnavailable ||
          code == ErrorCode::kTimeout;
@@ -29,7 +31,7 @@ bool is_retryable(ErrorCode code) {
 }  // namespace
 
 MonitorChannel::MonitorChannel(const RpcContext& context, const std::vector<std::string>& addresses)
-    : context_(context) {
+    : context_(context), pause_timer_(context.loop) {
   set_addresses(addresses);
 }
 
@@ -56,9 +58,25 @@ void MonitorChannel::select_next_monitor() {
   leader_index_ = next == active_indexes_.end() ? active_indexes_.front() : *next;
 }
 
+void MonitorChannel::check_for_pause() {
+  const TimePoint now = context_.loop.get_time();
+  const Duration pause = now - std::exchange(pause_check_time_, now) - kPauseCheckInterval;
+  for (auto& [call_id, call] : calls_) {
+    call.deadline += std::max(pause, Duration::zero());
+  }
+  pause_timer_.start(kPauseCheckInterval, [this] {
+    if (!calls_.empty()) {
+      check_for_pause();
+    }
+  });
+}
+
 void MonitorChannel::start_call(MethodId method_id, bool is_command, std::string request,
                                 RequestEncoder encoder, Duration timeout,
                                 Callback<Message> callback) {
+  if (excludes_pauses_) {
+    check_for_pause();
+  }
   const CallId call_id = ++last_call_id_;
   Call& call = calls_.try_emplace(call_id, context_.loop).first->second;
   call.method_id = method_id;
@@ -66,7 +84,7 @@ void MonitorChannel::start_call(MethodId method_id, bool is_command, std::string
   call.encoder = std::move(encoder);
   call.is_command = is_command;
   call.is_reading_sequence = call.encoder != nullptr;
-  call.deadline = context_.loop.get_time() + timeout;
+  call.deadline = call.restart_deadline = context_.loop.get_time() + timeout;
   call.callback = std::move(callback);
   send_attempt(call_id);
 }
@@ -99,6 +117,9 @@ void MonitorChannel::send_attempt(CallId call_id) {
 
 void MonitorChannel::handle_attempt(CallId call_id, std::size_t monitor_index,
                                     Result<Message> reply) {
+  if (excludes_pauses_) {
+    check_for_pause();
+  }
   const RpcChannel& channel = *channels_[monitor_index];
   if (channel.get_peer_version().value_or(min_version_) < min_version_) {
     reply =
@@ -141,7 +162,7 @@ void MonitorChannel::handle_leader_reply(CallId call_id, Result<Message> reply) 
     call.request = call.encoder(known->sequence());
     send_attempt(call_id);
   } else if (call.encoder && !reply && reply.error().code == ErrorCode::kConflict &&
-             context_.loop.get_time() < call.deadline) {
+             context_.loop.get_time() < call.restart_deadline) {
     call.is_reading_sequence = true;
     send_attempt(call_id);
   } else {

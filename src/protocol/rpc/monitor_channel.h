@@ -59,6 +59,10 @@ class MonitorChannel {
   /// From now on, a monitor below `min_version` counts as unavailable, whatever it replies.
   void ignore_outdated_monitors(ClusterVersion min_version) { min_version_ = min_version; }
 
+  /// From now on, the time in which the event loop does not run extends the timeouts. A command
+  /// still does not start again after its original timeout, so it supersedes no later one.
+  void exclude_pauses_from_timeouts() { excludes_pauses_ = true; }
+
  private:
   using CallId = std::uint64_t;
   using RequestEncoder = absl::AnyInvocable<std::string(std::uint64_t known_sequence)>;
@@ -73,6 +77,8 @@ class MonitorChannel {
     RequestEncoder encoder;
     bool is_reading_sequence = false;
     TimePoint deadline;
+    /// `deadline` without its extensions.
+    TimePoint restart_deadline;
     Callback<Message> callback;
     std::size_t failure_count = 0;
     /// The last error message from each monitor that was tried, by index.
@@ -84,6 +90,8 @@ class MonitorChannel {
                   Duration timeout, Callback<Message> callback);
   void set_addresses(const std::vector<std::string>& addresses);
   void select_next_monitor();
+  /// Extends the deadlines by the delay of `pause_timer_`, and restarts it while calls are pending.
+  void check_for_pause();
   void send_attempt(CallId call_id);
   void handle_attempt(CallId call_id, std::size_t monitor_index, Result<Message> reply);
   /// Finishes the call with `error` if the monitor leads, and otherwise retries it.
@@ -105,6 +113,9 @@ class MonitorChannel {
   CommandGuard command_guard_;
   std::map<CallId, Call> calls_;
   CallId last_call_id_ = 0;
+  bool excludes_pauses_ = false;
+  TimePoint pause_check_time_;
+  Timer pause_timer_;
 };
 
 }  // namespace kobalt
