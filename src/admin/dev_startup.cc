@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "admin/health.h"
+#include "admin/servers.h"
 #include "base/units.h"
 #include "dev/ports.h"
 #include "protocol/messages/commit_methods.h"
@@ -92,7 +93,12 @@ Result<void> DevStartup::wait_until(std::string_view goal, const ConditionProbe&
 }
 
 Result<DevStartup::Incarnations> DevStartup::fetch_incarnations(Duration timeout) {
-  return session_.call_monitor(kListServers, {}, timeout).map([](const auto& reply) {
+  const Result<proto::ListServersReply> servers = session_.call_monitor(kListServers, {}, timeout);
+  // An erased etcd has a leader, and a map until a server reports to it.
+  if (get_error_code(servers) == ErrorCode::kStaleMonitors && session_.fetch_map()) {
+    return Incarnations();
+  }
+  return servers.map([](const auto& reply) {
     Incarnations incarnations;
     for (const proto::ServerStatus& server : reply.servers()) {
       incarnations[server.server_id()] = server.incarnation();
@@ -103,13 +109,7 @@ Result<DevStartup::Incarnations> DevStartup::fetch_incarnations(Duration timeout
 
 bool DevStartup::was_server_removed(const ProcessSpec& server) {
   const bool has_run_before = std::filesystem::exists(layout_.get_pid_path(server));
-  if (!has_run_before) {
-    return false;
-  }
-  proto::GetRegistrationRequest request;
-  request.set_server_id(server.number);
-  const Result<proto::Registration> registration = session_.call_monitor(kGetRegistration, request);
-  return !registration && registration.error().code == ErrorCode::kPermissionDenied;
+  return has_run_before && is_server_removed(session_, static_cast<ServerId>(server.number));
 }
 
 bool DevStartup::lacks_commit_quorum(Duration timeout) {

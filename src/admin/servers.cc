@@ -110,4 +110,16 @@ Result<std::vector<ServerId>> set_maintenance(Session& session, const ServerSele
   });
 }
 
+bool is_server_removed(Session& session, ServerId server_id) {
+  // The map also shows that the monitors accept the credential, whose refusal has the same code.
+  const Result<ClusterMap> map = session.fetch_map();
+  if (!map || map->servers.contains(server_id)) {
+    return false;
+  }
+  proto::GetRegistrationRequest request;
+  request.set_server_id(server_id);
+  return get_error_code(session.call_monitor(kGetRegistration, request)) ==
+         ErrorCode::kPermissionDenied;
+}
+
 }  // namespace kobalt

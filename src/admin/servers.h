@@ -28,4 +28,7 @@ Result<void> check_ok_to_stop(Session& session, const ServerSelection& selection
 Result<std::vector<ServerId>> set_maintenance(Session& session, const ServerSelection& selection,
                                               bool is_in_maintenance);
 
+/// Returns false unless the monitors confirm that the id is retired.
+bool is_server_removed(Session& session, ServerId server_id);
+
 }  // namespace kobalt

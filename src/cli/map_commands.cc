@@ -60,8 +60,11 @@ void print_map(const ClusterMap& map) {
 }
 
 Result<void> show_map(Session& session, const GlobalOptions& global) {
-  return session.fetch_map().map([&](const ClusterMap& map) {
-    global.is_json ? print_json(convert_to_json(map)) : print_map(map);
+  return session.fetch_map().and_then([&](const ClusterMap& map) {
+    // The monitors send an empty map also from an erased etcd, on which this query fails.
+    return (map.servers.empty() ? session.call_monitor(kListServers, {}).map(kIgnoreReply)
+                                : Result<void>())
+        .map([&] { global.is_json ? print_json(convert_to_json(map)) : print_map(map); });
   });
 }
 

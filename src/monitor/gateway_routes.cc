@@ -151,9 +151,12 @@ void add_gateway_routes(RequestRouter& router) {
                          log_command(leader, request, responder.get_caller());
                          responder.send_reply(proto::Empty());
                        });
-  router.route_query(kListGateways, [](Leader& leader, const proto::Empty&) {
-    return build_gateway_list(leader.get_state(), leader.get_gateways());
-  });
+  router.route_query(
+      kListGateways,
+      [](Leader& leader, const proto::Empty&) {
+        return build_gateway_list(leader.get_state(), leader.get_gateways());
+      },
+      kCheckFounded);
 }
 
 }  // namespace kobalt

@@ -6,9 +6,12 @@
 namespace kobalt {
 
 void add_limit_routes(RequestRouter& router) {
-  router.route_query(kGetDefaultLimits, [](Leader& leader, const proto::Empty& /*request*/) {
-    return leader.get_state().get_default_limits();
-  });
+  router.route_query(
+      kGetDefaultLimits,
+      [](Leader& leader, const proto::Empty& /*request*/) {
+        return leader.get_state().get_default_limits();
+      },
+      kCheckFounded);
   router.route_update(kChangeDefaultLimits, RequestRouter::Scope::kRecords,
                       [](Leader& /*leader*/, ChangeDraft& draft, const auto& request) {
                         return change_default_limits(draft, request);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "monitor/catalog/command_validation.h"
+#include "monitor/commit/founding.h"
 #include "monitor/leader.h"
 #include "monitor/log/election.h"
 #include "monitor/space/usage_replies.h"
@@ -19,6 +20,11 @@ inline constexpr auto kSendReply = [](Leader&, const auto& /*request*/, const au
 /// The `update` step of a request that only needs leadership to be confirmed.
 inline constexpr auto kChangeNothing = [](Leader&, ChangeDraft&, const auto& /*request*/) {
   return Result<proto::Empty>();
+};
+
+/// The `update` step of a query whose answer on an erased etcd would describe an empty cluster.
+inline constexpr auto kCheckFounded = [](Leader&, ChangeDraft& draft, const auto& /*request*/) {
+  return check_founded(draft.get_state()).map([] { return proto::Empty(); });
 };
 
 /// Passes requests to the leader, or refuses them while this monitor does not lead. The requests
@@ -79,11 +85,12 @@ class RequestRouter {
   }
 
   /// `query` is callable as (Leader&, const Request&) and returns Reply. It runs after leadership
-  /// has been confirmed.
-  template <typename Request, typename Reply, typename Query>
-  void route_query(Method<Request, Reply> method, Query query) {
-    route_request(method, [query](Leader& leader, Request request, Responder responder) {
-      submit_query(leader, std::move(request), std::move(responder), query);
+  /// has been confirmed, unless `check` fails.
+  template <typename Request, typename Reply, typename Query,
+            typename Check = decltype(kChangeNothing)>
+  void route_query(Method<Request, Reply> method, Query query, Check check = {}) {
+    route_request(method, [query, check](Leader& leader, Request request, Responder responder) {
+      submit_query(leader, std::move(request), std::move(responder), query, check);
     });
   }
 
@@ -93,7 +100,7 @@ class RequestRouter {
     route_request(method, [query](Leader& leader, Request request, Responder responder) {
       leader.get_status_service().call_when_informed([&leader, query, request = std::move(request),
                                                       responder = std::move(responder)]() mutable {
-        submit_query(leader, std::move(request), std::move(responder), query);
+        submit_query(leader, std::move(request), std::move(responder), query, kCheckFounded);
       });
     });
   }
@@ -166,9 +173,10 @@ class RequestRouter {
   }
 
   /// Runs `query` as route_query does.
-  template <typename Request, typename Query>
-  static void submit_query(Leader& leader, Request request, Responder responder, Query query) {
-    submit_request(leader, Scope::kQuery, std::move(request), std::move(responder), kChangeNothing,
+  template <typename Request, typename Query, typename Check = decltype(kChangeNothing)>
+  static void submit_query(Leader& leader, Request request, Responder responder, Query query,
+                           Check check = {}) {
+    submit_request(leader, Scope::kQuery, std::move(request), std::move(responder), check,
                    [query](Leader& confirmed, const Request& queued, const proto::Empty&,
                            Responder pending) { pending.send_reply(query(confirmed, queued)); });
   }

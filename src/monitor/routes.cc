@@ -369,7 +369,10 @@ void handle_link_report(Leader& leader, const proto::LinkReport& report, Respond
 
 void handle_overview(Leader& leader, const proto::GetOverviewRequest& request,
                      Responder responder) {
-  if (const Result<void> current = check_not_stale(leader.get_state().get_stale_reason());
+  if (const Result<void> current =
+          check_not_stale(leader.get_state().get_stale_reason()).and_then([&] {
+            return check_founded(leader.get_state());
+          });
       !current) {
     responder.send_error(current.error());
     return;
@@ -569,9 +572,10 @@ void add_admin_routes(RequestRouter& router) {
                      [](Leader& leader, const auto&) { return make_round(leader.start_check()); });
   router.route_query(kStartScrub,
                      [](Leader& leader, const auto&) { return make_round(leader.start_scrub()); });
-  router.route_query(kGetScrubStatus, [](Leader& leader, const auto& request) {
-    return leader.get_scrub_status(request.round());
-  });
+  router.route_query(
+      kGetScrubStatus,
+      [](Leader& leader, const auto& request) { return leader.get_scrub_status(request.round()); },
+      kCheckFounded);
 }
 
 }  // namespace

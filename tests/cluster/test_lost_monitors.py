@@ -145,9 +145,12 @@ def test_erased_etcd_does_not_deny_a_volume(start_cluster):
     cluster.stop_cluster()
     shutil.rmtree(cluster.directory / "etcd-1")
     cluster.try_start_processes("etcd-1", "monitor-1")
-    wait_until(cluster.get_status, "the monitor leads")
+    cluster.wait_for_status_error("etcd holds no cluster")
     for command in ("volume info disk", "volume list", "volume delete disk --if-exists"):
         assert "etcd was erased" in cluster.run_refused(*command.split()), command
+    # STATUS-65.
+    for command in ("map show", "server list", "gateway list", "top"):
+        assert "etcd holds no cluster" in cluster.run_refused(*command.split()), command
 
 
 def test_erased_etcd_is_not_shown_as_a_stall(start_cluster):

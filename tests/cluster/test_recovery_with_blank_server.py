@@ -63,7 +63,7 @@ def test_blank_server_founds_no_cluster(start_cluster):
     cluster = start_cluster(servers=4, disks=1, disk_size="128M", partitions=16)
     create_detached_volume(cluster)
     start_blank_servers_in_wiped_etcd(cluster, "server-4")
-    assert cluster.get_status()["server_count"] == 0
+    assert "etcd holds no cluster" in cluster.run_refused("status")
     assert "no servers" in cluster.run_refused("volume", "create", "foreign", "--size=1M")
     cluster.try_start_processes("server-1", "server-2", "server-3", "--timeout=2s")
     cluster.run_kobalt("cluster", "recover", "--timeout=5s", "--confirm-data-loss")
