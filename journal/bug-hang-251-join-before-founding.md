@@ -8,4 +8,5 @@
 - **Wrong at first.** It asked for the map, which the monitors also send before the founding.
 - **Rejected.** Always passing `--no-block` would hide a failed start, and let the next attach precede the gateway. A gateway that reported readiness
   on an empty etcd would, after etcd was erased, let libvirt start guests whose sockets are missing.
-- **Test.** `test_join_waits_for_the_gateway_only_in_a_founded_cluster`. A stub stands for `systemctl`; no test starts systemd.
+- **Test.** `test_join_waits_for_the_gateway_only_in_a_founded_cluster`. A stub stands for `systemctl` there. `test_documented_deployment_serves_a_volume`
+  follows the manual under systemd in a container, with the packaged units.

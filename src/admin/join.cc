@@ -1,12 +1,16 @@
 #include "admin/join.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "admin/disk_keys.h"
 #include "admin/polling.h"
+#include "admin/servers.h"
 #include "admin/session.h"
 #include "base/host_port.h"
 #include "base/label.h"
@@ -28,6 +32,11 @@ constexpr Duration kMemberChangeTimeout = std::chrono::seconds(30);
 constexpr Duration kIdCheckTimeout = std::chrono::seconds(5);
 constexpr Duration kListingTimeout = std::chrono::seconds(10);
 constexpr const char* kGatewayUnitName = "kobalt-gateway";
+constexpr const char* kServerUnitPrefix = "kobalt-server@";
+
+std::string get_server_unit_name(std::uint32_t server_id) {
+  return kServerUnitPrefix + std::to_string(server_id);
+}
 
 /// Checks what it can before it writes anything.
 class Joiner {
@@ -176,7 +185,6 @@ class Joiner {
                         "control characters",
                         kMaxLabelBytes);
     }
-    const auto get_unit_name = [](std::uint32_t id) { return fmt::format("kobalt-server@{}", id); };
     const std::string address = format_host_port(options_.ip_address, options_.port);
     std::vector<std::string> arguments{"--address=" + address};
     for (const std::string& path : options_.disk_paths) {
@@ -190,16 +198,14 @@ class Joiner {
       }
     }
     for (const std::string& argument : arguments) {
-      checked = checked.and_then([&] {
-        return ServiceDirectory(config_path_)
-            .check_argument_unused(argument, get_unit_name(options_.server_id));
-      });
+      checked = checked.and_then([&] { return claim_argument(argument); });
     }
     arguments.push_back("--host=" + options_.host);
     if (!options_.rack.empty()) {
       arguments.push_back("--rack=" + options_.rack);
     }
-    return checked.and_then([&] { return check_address(address); })
+    return checked.and_then([&] { return check_service_arguments(arguments); })
+        .and_then([&] { return check_address(address); })
         .and_then([this] { return install_invitation(invitation_, config_path_); })
         .and_then([&](const ClusterConfig& config) {
           append_site(config, arguments);
@@ -208,8 +214,41 @@ class Joiner {
         })
         .map([&](std::uint32_t server_id) {
           arguments.push_back(fmt::format("--id={}", server_id));
-          return Services{make_service(get_unit_name(server_id), "kobalt-server", arguments)};
+          return Services{
+              make_service(get_server_unit_name(server_id), "kobalt-server", arguments)};
         });
+  }
+
+  /// Fails if another service has `argument`. Deletes that service if its server was removed.
+  [[nodiscard]] Result<void> claim_argument(const std::string& argument) const {
+    const ServiceDirectory directory(config_path_);
+    for (const std::string& unit_name : directory.find_units(argument)) {
+      if (unit_name == get_server_unit_name(options_.server_id)) {
+        continue;
+      }
+      if (!is_unit_of_removed_server(unit_name)) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "{} is already in use by the service {}; if that one is obsolete, run "
+                          "`systemctl disable --now {}` and delete that file",
+                          argument, directory.get_path(unit_name).string(), unit_name);
+      }
+      if (Result<void> deleted = directory.delete_service(unit_name); !deleted) {
+        return deleted;
+      }
+      front_end_.show_warning(
+          fmt::format("Deleted the service {}, whose server was removed.", unit_name));
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool is_unit_of_removed_server(absl::string_view unit_name) const {
+    std::uint32_t server_id = 0;
+    if (!absl::ConsumePrefix(&unit_name, kServerUnitPrefix) ||
+        !absl::SimpleAtoi(unit_name, &server_id) || !std::in_range<ServerId>(server_id)) {
+      return false;
+    }
+    const auto session = Session::open_session(front_end_, config_path_, {PeerRole::kServer});
+    return session && is_server_removed(**session, static_cast<ServerId>(server_id));
   }
 
   /// Without their keys, the disks would be rebuilt as if they were dead.
@@ -335,16 +374,19 @@ bool can_become_ready(FrontEnd& front_end, const std::string& config_path, const
 }
 
 Result<JoinOutcome> start_services(FrontEnd& front_end, const std::string& config_path,
-                                   const Services& services) {
+                                   Services services) {
   const ServiceDirectory directory(config_path);
   const bool has_systemd = directory.is_managed_by_systemd();
   Result<void> result;
-  for (const Service& service : services) {
-    result = result.and_then([&] { return directory.save_service(service); }).and_then([&] {
-      return has_systemd
-                 ? enable_service(service, can_become_ready(front_end, config_path, service))
-                 : Result<void>();
-    });
+  for (Service& service : services) {
+    result = result.and_then([&] { return directory.append_saved_options(service); })
+                 .and_then([&] { return directory.save_service(service); })
+                 .and_then([&] {
+                   return has_systemd
+                              ? enable_service(service,
+                                               can_become_ready(front_end, config_path, service))
+                              : Result<void>();
+                 });
   }
   return result.map([&] { return JoinOutcome{services, has_systemd}; });
 }

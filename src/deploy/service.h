@@ -28,21 +28,34 @@ Service make_etcd_service(const ClusterConfig& config, std::size_t monitor_index
                           const std::string& data_directory, const std::string& etcd_token,
                           const std::set<std::string>& peer_urls = {});
 
+/// Fails if systemd would not pass an argument unchanged.
+Result<void> check_service_arguments(const std::vector<std::string>& arguments);
+
 /// The services that have been set up beside one configuration file.
 class ServiceDirectory {
  public:
   explicit ServiceDirectory(const std::filesystem::path& config_path)
       : path_(config_path.parent_path() / "services") {}
 
-  /// Fails if systemd would not pass an argument unchanged.
+  /// Fails as check_service_arguments does.
   [[nodiscard]] Result<void> save_service(const Service& service) const;
 
   /// Fails with kNotFound if the service has not been set up.
   [[nodiscard]] Result<std::vector<std::string>> load_arguments(const std::string& unit_name) const;
 
-  /// Fails if a service other than `unit_name` has `argument`, even one that is stopped.
-  [[nodiscard]] Result<void> check_argument_unused(const std::string& argument,
-                                                   const std::string& unit_name) const;
+  /// Appends the options of the saved service that `service` does not set, such as those that the
+  /// operator has added.
+  [[nodiscard]] Result<void> append_saved_options(Service& service) const;
+
+  /// Returns the unit names of the services that have `argument`, even of those that are stopped.
+  [[nodiscard]] std::vector<std::string> find_units(const std::string& argument) const;
+
+  /// Stops and disables the unit if systemd manages it, and deletes its arguments.
+  [[nodiscard]] Result<void> delete_service(const std::string& unit_name) const;
+
+  [[nodiscard]] std::filesystem::path get_path(const std::string& unit_name) const {
+    return path_ / unit_name;
+  }
 
   /// Returns whether systemd runs on this machine, and has units that read this directory.
   [[nodiscard]] bool is_managed_by_systemd() const;

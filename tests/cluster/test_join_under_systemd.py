@@ -18,7 +18,7 @@ if "--no-block" not in sys.argv and {"--now", "start", "restart"} & set(sys.argv
     subprocess.Popen(["kobalt-gateway", *arguments, "--http-address=off"], env=environment)
     while b"READY=1" not in listener.recv(4096):
         pass
-    print("the gateway is ready", file=sys.stderr)
+    open(sys.argv[0] + ".ready", "w").close()
 """
 
 
@@ -45,5 +45,5 @@ def test_join_waits_for_the_gateway_only_in_a_founded_cluster(short_tmp_path, is
             f"exec kobalt cluster join {path} --config=/etc/kobalt/kobalt.toml"
         )
         process = run_command("unshare", "--mount", "--pid", "--kill-child", "sh", "-ec", script)
-    assert ("the gateway is ready" in process.stderr) == is_founded
+    assert stub_path.with_suffix(".ready").exists() == is_founded
     assert ("once it can list its volumes" in process.stderr) != is_founded

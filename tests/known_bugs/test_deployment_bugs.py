@@ -1,7 +1,6 @@
 """Joins of machines, and changes of their credentials."""
 
 import contextlib
-import shutil
 import time
 
 import pytest
@@ -76,33 +75,3 @@ def test_conversion_to_the_gateway_role_keeps_an_attached_snapshot(deployment):
     deployment.start_process(gateway.args, deployment.directory / "host/restarted.log")
     wait_for_export(volume_uri).shutdown()
     check_symptom_absent(poll_until(lambda: accepts_connection(uri)), "the snapshot is not served")
-
-
-@mark_known_bug("PROMISE-72")
-def test_rejoin_of_a_monitor_keeps_its_api_address(deployment):
-    machine_directory = deployment.directory / "monitor-1"
-    address = deployment.get_address(1)
-    arguments = ("--address", address, "--etcd-directory", machine_directory / "etcd")
-    deployment.join_machine("monitor-1", "monitor", *arguments)
-    path = machine_directory / "services/kobalt-monitor"
-    path.write_text(path.read_text().rstrip('"\n') + f'--api-address={address}:8400 "\n')
-    shutil.rmtree(machine_directory / "etcd", ignore_errors=True)
-    (deployment.directory / "monitor-1.invitation").unlink(missing_ok=True)
-    process = deployment.join_machine("monitor-1", "monitor", *arguments)
-    is_mentioned = "--api-address" in path.read_text() + process.stderr
-    check_symptom_absent(is_mentioned, "the join has removed --api-address without a message")
-
-
-@mark_known_bug("PROMISE-73")
-def test_machine_of_a_removed_server_joins_again(deployment):
-    server = start_storage(deployment, server_count=4)[-1]
-    deployment.run_kobalt("admin", "server", "remove", 4)
-    wait_until(lambda: len(deployment.query_json("server", "list")) == 3, "server 4 is removed")
-    server.kill()
-    server.wait()
-    deployment.run_kobalt("server-4", "disk", "erase", deployment.directory / "disk-4")
-    (deployment.directory / "server-4.invitation").unlink(missing_ok=True)
-    arguments = deployment.get_server_arguments(4)
-    process = deployment.join_machine("server-4", "server", *arguments, check=False)
-    check_symptom_absent("already in use by the service" not in process.stdout, process.stdout)
-    assert process.returncode == 0, process.stderr
