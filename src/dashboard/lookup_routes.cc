@@ -31,6 +31,12 @@ proto::GetVolumeRequest make_usage_request(std::string_view query) {
   return request;
 }
 
+proto::ListVolumesRequest make_holder_request(std::string_view query) {
+  proto::ListVolumesRequest request;
+  request.set_holder(query.empty() ? "?" : sanitize_name(query));
+  return request;
+}
+
 Json list_backups(const proto::VolumeMatches::Match& match, std::uint64_t now) {
   Json backups = Json::array();
   for (const proto::VolumeBackupStatus& backup : match.backups()) {
@@ -69,6 +75,14 @@ Json build_document(const proto::VolumeInfo& info) {
   return {{"used_bytes", info.has_used_bytes() ? Json(info.used_bytes()) : Json()}};
 }
 
+Json build_document(const proto::ListVolumesReply& list) {
+  Json names = Json::array();
+  for (const proto::VolumeInfo& volume : list.volumes()) {
+    names.push_back(volume.name());
+  }
+  return {{"names", std::move(names)}, {"has_more", list.has_more()}};
+}
+
 Json build_document(const proto::GatewayList& list) {
   Json gateways = Json::array();
   for (const proto::GatewayInfo& gateway : list.gateways()) {
@@ -100,6 +114,7 @@ void add_lookup_routes(HttpServer& server, MonitorChannel& monitors, Duration ti
   add_route("/volume.json", kSearchVolumes,
             [](std::string_view query) { return make_search(query, true); });
   add_route("/usage.json", kGetVolume, make_usage_request);
+  add_route("/held-volumes.json", kListVolumes, make_holder_request);
   add_route("/gateways.json", kListGateways, [](std::string_view) { return proto::Empty(); });
 }
 

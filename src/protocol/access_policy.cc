@@ -140,7 +140,7 @@ constexpr std::initializer_list<AccessRule> kAccessRules{
     {kRemoveEtcdMember.id, kAdmins},
     {kCreateVolume.id, kAdmins},
     {kGetVolume.id, kGateways | kMonitors},
-    {kListVolumes.id, kGateways},
+    {kListVolumes.id, kGateways | kMonitors},
     {kDeleteVolume.id, kAdmins},
     {kAttachVolume.id, kGateways},
     {kDetachVolume.id, kGateways},

@@ -34,7 +34,7 @@ def select_texts(browser, selector):
 
 
 def click_element(browser, selector):
-    """Finds and clicks in one step, because each poll replaces the elements."""
+    """Finds and clicks in one step, because a poll can replace the element."""
     browser.execute_script("document.querySelector(arguments[0]).click()", selector)
 
 

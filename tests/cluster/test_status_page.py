@@ -68,7 +68,34 @@ def test_follower_page_outlasts_leader_and_reports_loss_of_etcd(start_cluster, b
     )
     browser.get(get_page_url(processes[follower]) + "#server/2")
     browser.refresh()
-    wait_for_text(browser, "#detail-body", "gets no status from a leader")
+    wait_for_text(browser, "#detail-body", "No leading monitor answers")
+    wait_for_text(browser, "#notice", "The figures below are")
+
+
+def test_poll_keeps_a_selection_and_a_click_in_progress(start_cluster, browser):
+    """STATUS-67."""
+    cluster = start_cluster(servers=3)
+    cluster.create_and_attach_volume(MIB)
+    cluster.kill_processes("gateway-1")
+    browser.get(get_page_url(cluster.list_processes()["monitor-1"]) + "#gateway/gateway-1")
+    wait_for_text(browser, "#detail dl", "Their namesdisk")
+    wait_for_text(browser, "#problems li", "gateway-1")
+
+    def wait_for_two_polls():
+        script = "return performance.getEntriesByName(location.origin + '/status.json').length"
+        poll_count = browser.execute_script(script)
+        wait_until(lambda: browser.execute_script(script) >= poll_count + 2, "the page polls")
+
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('#totals dt'))")
+    wait_for_two_polls()
+    assert browser.execute_script("return getSelection().toString()") == "Servers up"
+
+    ActionChains(browser).click_and_hold(
+        browser.find_element("css selector", "#detail dd a")
+    ).perform()
+    wait_for_two_polls()
+    ActionChains(browser).release().perform()
+    wait_for_text(browser, "#detail-title", "Volume disk")
 
 
 def search_links(browser, text):

@@ -14,7 +14,12 @@ from namespaced_cluster import create_namespaced_cluster
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
 
 HTTP_PORT = 8080
-LOOKUP_PATHS = ("/volume.json?customer", "/usage.json?customer", "/gateways.json")
+LOOKUP_PATHS = (
+    "/volume.json?customer",
+    "/usage.json?customer",
+    "/gateways.json",
+    "/held-volumes.json?gateway-1",
+)
 
 
 @pytest.fixture

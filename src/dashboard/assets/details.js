@@ -2,7 +2,7 @@
 import { fetchDocument } from "./fetch.js";
 import {
   createElement, createLink, createNote, createTable, createTerms, formatBytes, formatCount, formatLatency,
-  formatPercent, formatSeconds, updateChildren,
+  formatPercent, formatSeconds, updateChildren, updateText,
 } from "./format.js";
 import { describeState } from "./racks.js";
 import { createSearchView } from "./search.js";
@@ -18,19 +18,19 @@ const listFindings = (findings, ...subjects) =>
 
 let usage = null;
 
-// Returns a text node that the measurement fills later, because it takes seconds in a stall.
-function getUsageNode({ id, name }) {
+// Does not wait for the measurement, which takes seconds in a stall.
+function getUsageText({ id, name }) {
   if (usage?.id !== id) {
-    usage = { id, node: new Text("measuring"), time: -Infinity };
+    usage = { id, text: "measuring", time: -Infinity };
   }
-  const { node } = usage;
-  if (performance.now() - usage.time > USAGE_INTERVAL_MILLISECONDS) {
-    usage.time = performance.now();
+  const entry = usage;
+  if (performance.now() - entry.time > USAGE_INTERVAL_MILLISECONDS) {
+    entry.time = performance.now();
     fetchDocument(`usage.json?${encodeURIComponent(name)}`).then(({ used_bytes }) => {
-      node.data = Number.isFinite(used_bytes) ? formatBytes(used_bytes) : "unknown";
+      entry.text = Number.isFinite(used_bytes) ? formatBytes(used_bytes) : "unknown";
     });
   }
-  return node;
+  return entry.text;
 }
 
 const createBackupTable = (backups) => createTable(["Backup target", "Policy", "Latest", "State"],
@@ -56,7 +56,7 @@ async function createVolumeView(name, { servers, findings, waits: allWaits }) {
     createList({
       ...(waits.length > 0 && { "I/O": `waiting for ${formatSeconds(getLongestWait(waits))}` }),
       Size: formatBytes(volume.size_bytes),
-      "Used, with snapshots": getUsageNode(volume),
+      "Used, with snapshots": getUsageText(volume),
       Holder: volume.holder ? createLink("gateway", volume.holder, volume.holder) : "detached",
       ...(sites.size > 0 && { Sites: [...sites].sort().join(", ") }),
       ...(volume.standby && { "Migrating to": volume.standby }),
@@ -75,7 +75,8 @@ async function createVolumeView(name, { servers, findings, waits: allWaits }) {
 }
 
 async function createGatewayView(name, { findings, waits: allWaits }) {
-  const { failure, gateways } = await fetchDocument("gateways.json");
+  const [{ failure, gateways }, { names = [], has_more }] =
+    await Promise.all([fetchDocument("gateways.json"), fetchDocument(`held-volumes.json?${encodeURIComponent(name)}`)]);
   const gateway = gateways?.find((candidate) => candidate.name === name);
   if (!gateway) {
     return [createNote(failure ?? "No gateway has this name. A program that links libkobalt also holds volumes, but is not listed.")];
@@ -87,6 +88,10 @@ async function createGatewayView(name, { findings, waits: allWaits }) {
       State: gateway.is_up ? "up" : "down",
       Version: gateway.version || "–",
       Volumes: formatCount(gateway.volume_count),
+      ...(names.length > 0 && {
+        "Their names": createElement("span", { class: "links" },
+          ...names.map((volume) => createLink("volume", volume, volume)), has_more ? "and more" : ""),
+      }),
       "Waiting volumes": waits.length > 0 ? createElement("span", { class: "links" }, ...createWaitLinks(waits)) : "none",
     }),
   ];
@@ -123,19 +128,24 @@ const VIEWS = new Map([
   ["server", ["Server", createServerView]],
 ]);
 
+// Without a leader a lookup takes longer than a poll. More of them would exhaust the browser's connections.
+const pendingHashes = new Set();
+
 // `cluster` is null until the first status has arrived.
 export async function renderDetail(cluster, failure) {
   const { hash } = location;
   const [, kind, encodedKey] = hash.match(/^#(\w+)\/(.+)/) ?? [];
   document.getElementById("detail").hidden = !VIEWS.has(kind);
-  if (!VIEWS.has(kind)) {
+  if (!VIEWS.has(kind) || pendingHashes.has(hash)) {
     return;
   }
+  pendingHashes.add(hash);
   const [title, createView] = VIEWS.get(kind);
   const key = new URLSearchParams(`key=${encodedKey}`).get("key");
   const children = cluster ? await createView(key, cluster) : [createNote(failure ?? "Waiting for the status.")];
+  pendingHashes.delete(hash);
   if (location.hash === hash) {
-    document.getElementById("detail-title").textContent = `${title} ${key}`;
+    updateText(document.getElementById("detail-title"), `${title} ${key}`);
     updateChildren(document.getElementById("detail-body"), children.filter(Boolean));
   }
 }

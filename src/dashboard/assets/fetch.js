@@ -10,7 +10,7 @@ export async function fetchDocument(path) {
       return { failure: "The token is no longer valid." };
     }
     const data = await response.json();
-    return data.error ? { ...data, failure: "This monitor gets no status from a leader; run kobalt status for the reason." } : data;
+    return data.error ? { ...data, failure: "No leading monitor answers; run kobalt status for the reason." } : data;
   } catch {
     return { failure: "This monitor does not answer." };
   }

@@ -60,11 +60,41 @@ export const createTableRows = (headings, rows) => [
 
 export const createTable = (headings, rows) => createElement("table", {}, ...createTableRows(headings, rows));
 
-// Like replaceChildren, but the keyboard focus stays on the same link.
+const getNodeKey = (node) => `${node.nodeName} ${node.getAttribute?.("href")}`;
+
+function patchNode(node, source) {
+  if (node instanceof Text) {
+    node.data = source.data;
+    return;
+  }
+  node.getAttributeNames().filter((name) => !source.hasAttribute(name)).forEach((name) => node.removeAttribute(name));
+  source.getAttributeNames().forEach((name) => node.setAttribute(name, source.getAttribute(name)));
+  patchChildren(node, [...source.childNodes]);
+}
+
+function patchChildren(container, sources) {
+  const nodes = [...container.childNodes];
+  nodes.slice(sources.length).forEach((node) => node.remove());
+  sources.forEach((source, index) => {
+    const node = nodes[index];
+    if (!node) {
+      container.append(source);
+    } else if (getNodeKey(node) !== getNodeKey(source)) {
+      node.replaceWith(source);
+    } else if (!node.isEqualNode(source)) {
+      patchNode(node, source);
+    }
+  });
+}
+
+// Like replaceChildren, but it keeps the nodes that it can, and with them a selection or a click in
+// progress. The keyboard focus follows a link that moves.
 export function updateChildren(container, children) {
   const href = container.contains(document.activeElement) && document.activeElement.getAttribute("href");
-  container.replaceChildren(...children);
-  if (href) {
+  patchChildren(container, children);
+  if (href && !container.contains(document.activeElement)) {
     container.querySelector(`[href="${CSS.escape(href)}"]`)?.focus({ preventScroll: true });
   }
 }
+
+export const updateText = (container, text) => updateChildren(container, [new Text(text)]);

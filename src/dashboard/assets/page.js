@@ -5,7 +5,7 @@ import { renderDetail } from "./details.js";
 import { fetchDocument } from "./fetch.js";
 import {
   createElement, createLink, createServerLink, createTableRows, createTerms, formatBytes, formatCount,
-  formatLatency, formatPercent, formatSeconds, updateChildren,
+  formatLatency, formatPercent, formatSeconds, updateChildren, updateText,
 } from "./format.js";
 import { renderRacks, sumDisks } from "./racks.js";
 import { renderStall } from "./stall.js";
@@ -34,7 +34,7 @@ function renderAge() {
   getElement("notice").hidden = !isStale;
   if (isStale) {
     const ageText = lastUpdate ? ` The figures below are ${formatSeconds(age / 1000)} old.` : "";
-    getElement("notice").textContent = (lastFailure ?? "No new status has arrived.") + ageText;
+    updateText(getElement("notice"), (lastFailure ?? "No new status has arrived.") + ageText);
     renderHealth("unknown", []);
     renderRebuild(null);
   }
@@ -45,9 +45,9 @@ function renderHealth(health, problemItems) {
   document.title = `${name} · Kobalt`;
   document.querySelector("main").classList.toggle("stale", health === "unknown");
   getElement("health").className = health;
-  getElement("health").textContent = name;
-  getElement("verdict").textContent = verdict;
-  getElement("problems").replaceChildren(...problemItems);
+  updateText(getElement("health"), name);
+  updateText(getElement("verdict"), verdict);
+  updateChildren(getElement("problems"), problemItems);
 }
 
 // Each remedy stands below the first problem of its kind.
@@ -64,7 +64,7 @@ function renderRebuild(rebuild) {
     const fraction = rebuild.done_fraction;
     const estimate = rebuild.remaining_seconds ? `, about ${formatSeconds(rebuild.remaining_seconds)} left` : "";
     getElement("rebuild-bar").value = fraction;
-    getElement("rebuild-text").textContent = `Rebuild ${formatPercent(fraction)} done, ${formatBytes(rebuild.copied_bytes)} copied${estimate}`;
+    updateText(getElement("rebuild-text"), `Rebuild ${formatPercent(fraction)} done, ${formatBytes(rebuild.copied_bytes)} copied${estimate}`);
   }
 }
 
@@ -75,8 +75,8 @@ function renderTotals(status) {
     "Attached volumes": `${formatCount(status.attached_volume_count)} of ${formatCount(status.volume_count)}`,
     Provisioned: formatBytes(status.provisioned_bytes),
   };
-  getElement("totals").replaceChildren(...createTerms(totals));
-  getElement("origin").textContent = `epoch ${status.epoch} · leader ${status.leader}`;
+  updateChildren(getElement("totals"), createTerms(totals));
+  updateText(getElement("origin"), `epoch ${status.epoch} · leader ${status.leader}`);
 }
 
 function renderTable(id, headings, rows, emptyText) {
@@ -99,7 +99,7 @@ function renderSites() {
 }
 
 function renderBackups(policies) {
-  renderTable("backups", ["Policy", "Volumes", "Overdue", "Highest age"],
+  renderTable("backups", ["Policy", "Volumes", "Overdue", "Longest time without a backup"],
     policies.map(({ name, volume_count, overdue_volume_count, max_age_seconds }) =>
       [name, formatCount(volume_count), formatCount(overdue_volume_count), formatSeconds(max_age_seconds)]));
 }
@@ -126,10 +126,14 @@ const renderServers = () => renderRacks(cluster?.servers ?? [], document.querySe
 
 function renderPage({ failure, history, time_milliseconds, status, activity, servers: reportedServers, backup_policies, stalled_volume_count }) {
   if (history) {
-    getElement("charts").replaceChildren(...createCharts(history, time_milliseconds));
+    updateChildren(getElement("charts"), createCharts(history, time_milliseconds));
   }
   lastFailure = failure;
   if (!status) {
+    // After a reload, the charts are the only figures.
+    if (!lastUpdate && history?.length > 0) {
+      lastUpdate = { arrivalTime: Date.now() - (time_milliseconds - history.at(-1).time_milliseconds) };
+    }
     return;
   }
   if (lastUpdate?.time_milliseconds !== time_milliseconds) {

@@ -91,7 +91,7 @@ export function renderRacks(servers, mode) {
     createRack(name, members, members.map((server) => createServer(server, findCategory(server)[0], isDense)))));
 
   const groups = Map.groupBy(servers, findCategory);
-  document.getElementById("legend").replaceChildren(
-    ...categories.filter((category) => groups.has(category)).toReversed().map((category) =>
+  updateChildren(document.getElementById("legend"),
+    categories.filter((category) => groups.has(category)).toReversed().map((category) =>
       createLegendEntry(category[0], `${formatCount(groups.get(category).length)} ${category[1]}`)));
 }
