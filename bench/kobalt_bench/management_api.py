@@ -20,6 +20,7 @@ CLUSTER_ARGUMENTS = ("--tls", "--disks", 1, "--sparse", "--gateways", 0)
 API_PORT_OFFSET = 1000
 ATTACHMENT_COUNT = 5000
 GATEWAY_COUNT = 200
+MAX_RENEWAL_MILLISECONDS = 40
 ROW_FORMAT = "{:<15}{:>19}  {}"
 
 
@@ -85,8 +86,10 @@ def run_benchmark(options: argparse.Namespace) -> None:
             rates = (
                 f"{count / seconds:.0f} of {status}" for status, count in status_counts.items()
             )
-            milliseconds = f"{1000 * statistics['max_renewal_seconds']:.1f}"
-            print(ROW_FORMAT.format(name, milliseconds, ", ".join(rates)), flush=True)
+            milliseconds = 1000 * statistics["max_renewal_seconds"]
+            verdict = "MISSED " if milliseconds > MAX_RENEWAL_MILLISECONDS else ""
+            latency_text = f"{verdict}{milliseconds:.1f}"
+            print(ROW_FORMAT.format(name, latency_text, ", ".join(rates)), flush=True)
             expected_count += status_counts[201]
         if (volume_count := cluster.get_status()["volume_count"]) != expected_count:
             raise BenchmarkError(f"volume_count={volume_count}, expected {expected_count}")

@@ -88,9 +88,7 @@ Result<MonitorSurvey> survey_monitors(Session& session) {
     const Result<proto::MonitorDescription> reply =
         call_one_monitor(session, address, kDescribeMonitor, {});
     if (!reply) {
-      survey.states.push_back(reply.error().code == ErrorCode::kUnsupported
-                                  ? MonitorState::kFollower
-                                  : MonitorState::kDown);
+      survey.states.push_back(MonitorState::kDown);
     } else if (const MonitorSet known = decode_monitor_set(reply->monitors());
                is_newer(known, survey.monitors)) {
       return learn_monitors(session, known).and_then([&] { return survey_monitors(session); });

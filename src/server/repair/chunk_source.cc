@@ -98,13 +98,10 @@ void ChunkSource::fetch_versions(const ChunkImage& known_image,
                 } else if (layers.error().code != ErrorCode::kCorrupted) {
                   callback(forward_error(layers));
                 } else {
-                  source.call_source(
-                      kInspectChunk, {},
-                      [layers, callback = std::move(callback)](const auto& reply) mutable {
-                        callback(get_error_code(reply) == ErrorCode::kUnsupported
-                                     ? forward_error(layers)
-                                     : reply.and_then(decode_inspection));
-                      });
+                  source.call_source(kInspectChunk, {},
+                                     [callback = std::move(callback)](const auto& reply) mutable {
+                                       callback(reply.and_then(decode_inspection));
+                                     });
                 }
               });
 }
