@@ -52,6 +52,8 @@ enum class Feature : std::uint8_t {
   kDiskEncryption,
   kBackupIncarnations,
   kDeletionLogs,
+  kEndedGenerations,
+  kStoppedDisks,
   kResolvedOriginNames,
   kInheritedSessionTokens,
 };
@@ -76,6 +78,8 @@ constexpr ClusterVersion get_required_version(Feature feature) {
       return ClusterVersion::kVersion3;
     case Feature::kBackupIncarnations:
     case Feature::kDeletionLogs:
+    case Feature::kEndedGenerations:
+    case Feature::kStoppedDisks:
     case Feature::kResolvedOriginNames:
     case Feature::kInheritedSessionTokens:
       return ClusterVersion::kVersion4;

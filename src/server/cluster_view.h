@@ -88,9 +88,7 @@ class ClusterView {
   [[nodiscard]] Generation get_issued_generation(VolumeId volume_id) const {
     return generations_.get_generation(volume_id);
   }
-  [[nodiscard]] std::uint64_t get_volume_revision(VolumeId volume_id) const {
-    return generations_.get_volume_revision(volume_id);
-  }
+  [[nodiscard]] const GenerationTable& get_generations() const { return generations_; }
   /// See GenerationTable.
   [[nodiscard]] std::vector<proto::GenerationEntry> list_recent_deletions(
       std::size_t max_bytes = std::numeric_limits<std::size_t>::max()) const {

@@ -11,8 +11,9 @@ void HolderReports::record_report(const ClusterView& view, const Caller& caller,
     const VolumeId volume_id = held.volume_id();
     if (view.may_write_volume(caller, volume_id) && held.generation() != 0 &&
         held.generation() == view.get_issued_generation(volume_id)) {
-      first_holders_.try_emplace(volume_id,
-                                 Holder{view.get_volume_revision(volume_id), held.generation()});
+      first_holders_.try_emplace(
+          volume_id,
+          Holder{view.get_generations().get_volume_revision(volume_id), held.generation()});
     }
   }
 }

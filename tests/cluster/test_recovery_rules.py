@@ -72,7 +72,8 @@ FIELD_RULES = [
     (
         "ServerRecord",
         Rule.RESET,
-        "is_stopped_cleanly recovered_incarnation needs_inventory is_data_loss_confirmed",
+        "is_stopped_cleanly recovered_incarnation needs_inventory is_data_loss_confirmed "
+        "stopped_disk_ids",
     ),
     # A server leaves only once its rows are confirmed and have moved.
     (
@@ -96,7 +97,7 @@ FIELD_RULES = [
         "VolumeRecord",
         Rule.ADVANCED,
         "generation exclusive_generation min_next_generation revision takeover_revision "
-        "settings_revision command_sequence layers",
+        "settings_revision command_sequence layers ended_generation end_revision",
     ),
     (
         "VolumeRecord",

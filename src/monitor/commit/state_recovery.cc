@@ -108,6 +108,7 @@ proto::StateChange skip_counters(const ClusterState& state, ClusterMap map,
   for (proto::ServerRecord& record : *snapshot.mutable_servers()) {
     // The server may have started again, unknown to the state.
     record.set_is_stopped_cleanly(false);
+    record.clear_stopped_disk_ids();
     record.set_command_sequence(snapshot.sequence());
   }
   // Ids and revisions continue from the highest in the catalog. With a constant gap, two recoveries

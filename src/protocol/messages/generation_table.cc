@@ -36,6 +36,26 @@ std::uint64_t GenerationTable::get_volume_revision(VolumeId volume_id) const {
   return tombstone == nullptr ? 0 : tombstone->second.revision;
 }
 
+std::uint64_t GenerationTable::get_end_revision(VolumeId volume_id, Generation generation) const {
+  const Volume* volume = find_value(volumes_, volume_id);
+  if (volume == nullptr) {
+    return kOpenEndRevision;
+  }
+  if (generation <= volume->ended_generation) {
+    return volume->end_revision;
+  }
+  return generation < volume->generation ? volume->revision : kOpenEndRevision;
+}
+
+GenerationTable::EndRevisions GenerationTable::list_end_revisions() const {
+  EndRevisions revisions;
+  revisions.reserve(volume_ids_.size());
+  for (const VolumeId volume_id : volume_ids_) {
+    revisions.emplace_back(volume_id, get_end_revision(volume_id, get_generation(volume_id)));
+  }
+  return revisions;
+}
+
 bool GenerationTable::is_deleted(VolumeId volume_id) const {
   return !volumes_.contains(volume_id) && find_tombstone(volume_id) != nullptr;
 }
@@ -93,8 +113,12 @@ void GenerationTable::set_entry(const proto::GenerationEntry& entry) {
   const auto common_grant =
       std::ranges::find(entry.grants(), kAllCallersId, &proto::AccessGrant::gateway_id);
   volumes_[volume_id] = {
-      entry.revision(), entry.generation(), entry.exclusive_generation(),
+      entry.revision(),
+      entry.generation(),
+      entry.exclusive_generation(),
       common_grant == entry.grants().end() ? 0 : common_grant->first_writable_layer(),
+      entry.ended_generation(),
+      entry.end_revision(),
       decode_layer_map(layer_map)};
   grants_.set_grants(volume_id, entry.grants());
 }
@@ -190,6 +214,8 @@ proto::GenerationEntry GenerationTable::encode_entry(VolumeId volume_id,
   }
   entry.set_generation(volume->generation);
   entry.set_exclusive_generation(volume->exclusive_generation);
+  entry.set_ended_generation(volume->ended_generation);
+  entry.set_end_revision(volume->end_revision);
   if (volume->layer_map.revision != 0) {
     *entry.mutable_layer_map() = encode_layer_map(volume->layer_map);
   }

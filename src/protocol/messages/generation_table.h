@@ -28,6 +28,10 @@ class GenerationTable {
   static constexpr std::uint64_t kRecentRevisionCount = 4096;
   /// A `page_size` with which no update is partial.
   static constexpr int kWholeTable = std::numeric_limits<int>::max();
+  /// The end revision of an attachment that may still write.
+  static constexpr std::uint64_t kOpenEndRevision = std::numeric_limits<std::uint64_t>::max();
+
+  using EndRevisions = std::vector<std::pair<VolumeId, std::uint64_t>>;
 
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
   /// Returns 0 for a volume that was never attached or was deleted.
@@ -37,6 +41,11 @@ class GenerationTable {
   [[nodiscard]] bool is_deleted(VolumeId volume_id) const;
   /// Returns the revision that last changed the volume's entry, or 0 if it has none.
   [[nodiscard]] std::uint64_t get_volume_revision(VolumeId volume_id) const;
+  /// Returns a revision by which the volume's attachments up to `generation` had ended, or
+  /// kOpenEndRevision. See GenerationEntry.end_revision.
+  [[nodiscard]] std::uint64_t get_end_revision(VolumeId volume_id, Generation generation) const;
+  /// Returns that revision for all attachments of each volume that has an entry, in order of ids.
+  [[nodiscard]] EndRevisions list_end_revisions() const;
 
   /// Returns an empty map of revision 0 for most volumes. Valid until the table changes.
   [[nodiscard]] const LayerMap& get_layer_map(VolumeId volume_id) const;
@@ -85,6 +94,8 @@ class GenerationTable {
     Generation generation = 0;
     Generation exclusive_generation = 0;
     LayerId first_mutable_layer = 0;
+    Generation ended_generation = 0;
+    std::uint64_t end_revision = 0;
     LayerMap layer_map;
   };
 
