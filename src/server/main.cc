@@ -1,4 +1,3 @@
-#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -29,6 +28,7 @@
 #include "security/secret.h"
 #include "server/disk/position_file.h"
 #include "server/journal_file.h"
+#include "server/machine_id.h"
 #include "server/machine_memory.h"
 #include "server/server.h"
 #include "server/server_loops.h"
@@ -169,14 +169,6 @@ Result<void> assign_loops(ServerLoops& loops, int thread_count, const RpcContext
   });
 }
 
-std::string read_machine_id() {
-  std::error_code ignored;
-  return fmt::format("{}/{}",
-                     std::string(absl::StripAsciiWhitespace(
-                         read_text_file("/sys/class/dmi/id/product_uuid").value_or(""))),
-                     std::filesystem::read_symlink("/proc/self/ns/net", ignored).string());
-}
-
 /// The credential directory is the only one that the service may write.
 void configure_path_file(const ClusterConfig& config, ServerOptions& options) {
   const std::filesystem::path path = get_disk_path_file(config, options.server_id);
@@ -202,17 +194,21 @@ std::shared_ptr<PositionFile> open_position_file(const std::filesystem::path& di
 }
 
 /// These files prove that the disks have lost nothing, so they must not roll back with the disks.
-void configure_runtime_files(const ClusterConfig& config, ServerOptions& options) {
+/// The result must live as long as the server.
+std::optional<NamespaceIdFile> configure_runtime_files(const ClusterConfig& config,
+                                                       ServerOptions& options) {
   const auto directory = std::filesystem::path(config.runtime_directory) / ".positions";
   if (!is_in_memory_file_system(directory)) {
     spdlog::warn("a restart will count as a reboot, because runtime_directory={} is not on tmpfs",
                  config.runtime_directory);
-    return;
+    return std::nullopt;
   }
   options.open_position_file = std::bind_front(open_position_file, directory);
-  options.view_file = JournalFile::create(
-      directory / fmt::format("view-{:016x}-{}-{:016x}", config.cluster_id, options.server_id,
-                              compute_content_hash(to_byte_span(options.address))));
+  const std::string name = fmt::format("{:016x}-{}-{:016x}", config.cluster_id, options.server_id,
+                                       compute_content_hash(to_byte_span(options.address)));
+  options.view_file = JournalFile::create(directory / ("view-" + name));
+  return NamespaceIdFile(directory / ("namespace-" + name), read_network_namespace_id(),
+                         kFirstLockTimeout);
 }
 
 Result<void> configure_read_index(const std::string& size, std::uint64_t other_budget_bytes,
@@ -276,12 +272,13 @@ Result<void> run_server(Arguments arguments) {
       !result) {
     return result;
   }
-  options.machine_id = read_machine_id();
   generate_random_bytes(std::as_writable_bytes(std::span(&options.position_key, 1)));
   configure_path_file(*config, options);
   options.key_store = open_key_directory(get_key_directory(*config, options.server_id));
   options.was_cluster_founded_encrypted = !config->recovery_public_key.empty();
-  configure_runtime_files(*config, options);
+  const std::optional<NamespaceIdFile> namespace_file = configure_runtime_files(*config, options);
+  options.machine_id =
+      build_machine_id(namespace_file ? namespace_file->get_id() : read_network_namespace_id());
   options.trusts_flushes = config->trusts_flushes;
   options.has_spare_cores =
       std::bind_front(&SpareCoreDetector::has_spare_cores,

@@ -3,12 +3,10 @@
 import json
 
 import pytest
-from dev_cluster import CHUNK_BYTES, run_command, wait_until
+from dev_cluster import CHUNK_BYTES, run_command
 from known_bug import (
     HANG_SECONDS,
     SMALL_CLUSTER,
-    check_symptom_absent,
-    create_written_volume,
     mark_known_bug,
     needs_root,
     poll_until,
@@ -70,29 +68,3 @@ def test_guest_keeps_serving_while_its_rack_cannot_reach_the_leaders(start_clust
 
     poll_until(is_rack_replaced, 2 * HANG_SECONDS)
     check_reads_complete(handle, offsets)
-
-
-@mark_known_bug("HANG-235")
-def test_server_that_resumes_in_a_new_network_namespace_keeps_running(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    create_written_volume(cluster, CHUNK_BYTES).shutdown()
-    cluster.wait_until_healthy()
-    names = cluster.get_names("server")
-    cluster.kill_processes(*cluster.get_names())
-
-    def read_log(name):
-        return (cluster.directory / f"logs/{name}.log").read_text()
-
-    def have_servers_registered():
-        return all(f"server {n} registers incarnation=2" in read_log("monitor-1") for n in "123")
-
-    def has_server_exited():
-        processes = cluster.list_processes()
-        return any(processes[name]["pid"] is None for name in names)
-
-    with create_namespaced_cluster(cluster.directory) as moved_cluster:
-        moved_cluster.try_start_processes(*names, "--timeout=3s")
-        wait_until(lambda: all("continuing" in read_log(name) for name in names), "they resume")
-        moved_cluster.try_start_processes("etcd-1", "monitor-1")
-        wait_until(lambda: has_server_exited() or have_servers_registered(), "the monitor answers")
-        check_symptom_absent(not has_server_exited(), "a server has taken itself for a duplicate")

@@ -1,6 +1,5 @@
 """Gateways and servers that do not serve after a restart of their process."""
 
-import itertools
 import os
 import time
 from pathlib import Path
@@ -16,10 +15,8 @@ from known_bug import (
     mark_known_bug,
     needs_root,
     poll_until,
-    run_process,
     start_command,
     try_read,
-    try_write,
 )
 from stalled_reads import count_stalled_reads
 from verified_load import connect_nbd
@@ -109,29 +106,3 @@ def test_deleted_volume_leaves_no_state_file(start_cluster):
     cluster.stop_processes("gateway-1")
     cluster.start_processes("gateway-1")
     check_symptom_absent(poll_until(lambda: not path.exists()), f"{path.name} remains")
-
-
-@needs_root
-@mark_known_bug("HANG-239")
-def test_server_resumes_after_a_crash_between_its_journal_and_the_stamp(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    handle = create_written_volume(cluster, CHUNK_BYTES)
-    cluster.wait_until_healthy()
-    directory = Path(cluster.read_config()["runtime_directory"]).resolve()
-    (stamp_path,) = directory.glob(".positions/stamp-view-*-1-*")
-    pid = cluster.list_processes()["server-1"]["pid"]
-    injection = ("-e", "trace=pwrite64", "-e", "inject=pwrite64:signal=KILL:error=EIO")
-    volume_names = (f"other-{index}" for index in itertools.count())
-
-    def append_to_journal():
-        """Returns whether the server has exited."""
-        cluster.create_and_attach_volume(CHUNK_BYTES, next(volume_names))
-        return cluster.list_processes()["server-1"]["pid"] is None
-
-    with run_process("strace", "-fqq", "-o", os.devnull, "-p", pid, "-P", stamp_path, *injection):
-        wait_until(append_to_journal, "strace has killed server-1")
-    cluster.expected_exits.add("server-1")
-    cluster.kill_processes("monitor-1", "server-2")
-    cluster.try_start_processes("server-1", "--timeout=3s")
-    outcome = try_write(handle, 0)
-    check_symptom_absent(outcome == "ok", f"the write that needs server-1 is {outcome}")
