@@ -5,6 +5,6 @@
   was replaced with its intact disk. It used no CPU, and logged nothing.
 - **Cause:** A start scans a failed disk for salvage. The scan repeated the read of each damaged run of blocks for 255 ms, one after the other.
 - **Fix:** A salvage repeats the reads of all invalid blocks in a window of 256 together, so each still gets its eight attempts.
-  Damage in every window still costs 255 ms per MiB of log.
+  Damage in every window still cost 255 ms per MiB of log, until [HANG-255](bug-hang-255-damaged-log.md).
 - **Wrong guess:** The search for a flipped bit of ciphertext. A salvage does not run it on log blocks.
 - **Tests:** `DiskStoreTest.SalvageRepeatsTheReadsOfManyDamagedLogBlocksTogether`.

@@ -237,6 +237,33 @@ TEST_F(DiskStoreTest, SalvageRepeatsTheReadsOfManyDamagedLogBlocksTogether) {
   EXPECT_EQ(block_count, kCommitCount / 2 + 2);
 }
 
+class LongLogTest : public DiskStoreTest {
+ protected:
+  LongLogTest() : DiskStoreTest(std::uint64_t{4} << 30) {}
+};
+
+// HANG-255.
+TEST_F(LongLogTest, SalvageTimeGrowsSlowerThanTheDamagedLog) {
+  constexpr std::uint32_t kCommitCount = 8192;
+  constexpr std::uint32_t kDamageInterval = 128;
+  for (std::uint32_t index = 0; index < kCommitCount; ++index) {
+    ASSERT_TRUE(write_blocks({1, index}, {0, 1}));
+  }
+  scheduler.run_until_idle();
+  for (std::uint32_t index = 2; index < kCommitCount; index += kDamageInterval) {
+    disk.flip_bit((Geometry::kHeaderBlocks + index) * kBlockBytes);
+  }
+
+  const Duration start_time = scheduler.get_time();
+  ASSERT_TRUE(salvage_disk());
+  EXPECT_LT(scheduler.get_time() - start_time, std::chrono::seconds(3));
+  std::size_t block_count = 0;
+  for (std::uint32_t index = 0; index < kCommitCount; ++index) {
+    block_count += count_readable_blocks({1, index});
+  }
+  EXPECT_EQ(block_count, kCommitCount - kCommitCount / kDamageInterval);
+}
+
 TEST_F(DiskStoreTest, RewritingMetadataRepairsLogOwnerRecordAndSuperblocks) {
   ASSERT_TRUE(write_blocks(kKey, {0, 1}));
   ASSERT_TRUE(write_owner_record("record"));

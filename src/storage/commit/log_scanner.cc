@@ -6,6 +6,8 @@ namespace kobalt::storage {
 namespace {
 
 constexpr std::uint64_t kWindowBlocks = 256;
+/// A salvage doubles the window of its repeated reads this often, to 64 MiB.
+constexpr std::uint32_t kMaxWindowDoublingCount = 6;
 /// How far past the end of the log to search for later commits. Four times the largest commit.
 constexpr std::uint64_t kSearchBlocks = 1024;
 
@@ -18,7 +20,10 @@ tl::unexpected<Error> make_damaged_commit_error(CommitId commit_id) {
 
 void LogScanner::read_commits(Callback<std::vector<LogCommit>> callback) {
   const Geometry& geometry = superblock_.geometry;
-  const std::uint64_t block_count = std::min(kWindowBlocks, get_end_offset() - next_offset_);
+  const std::uint32_t doubling_count =
+      is_rereading_ && should_skip_damage_ ? std::min(reread_count_++, kMaxWindowDoublingCount) : 0;
+  const std::uint64_t block_count =
+      std::min(kWindowBlocks << doubling_count, get_end_offset() - next_offset_);
   const std::uint64_t count_before_wrap =
       std::min(block_count, geometry.count_blocks_before_wrap(next_offset_));
   const std::array<BlockRun, 2> runs = {

@@ -56,6 +56,8 @@ class LogScanner {
   LogOffset next_offset_;
   /// Whether the block at `next_offset_` was invalid in the previous read.
   bool is_rereading_ = false;
+  /// The windows that a salvage has read repeatedly.
+  std::uint32_t reread_count_ = 0;
   /// The first block that does not continue the log. Later ones are only searched for commits.
   std::optional<LogOffset> log_end_offset_;
   /// Set if that block is unreadable. It may become readable, so it does not prove damage.
