@@ -1,11 +1,9 @@
-# HANG-232: discards on a full cluster make reads fail (open)
+# HANG-232: discards on a full cluster made reads fail
 
-- **Found by.** An independent test of the system's limits, run by a model.
-- **Symptom.** An image fills the smallest of three disks to 90%, and 27 clones each discard every second block. Discards of whole blocks then fail with
-  `ENOSPC`. After a detach and an attach, so do 107 of 107 reads of unchanged blocks of the last clone, with all servers up. With equal disks it showed in 2 of
-  7 runs. With snapshots in place of clones, reads worked again once space was freed.
-- **Cause, by reading.** A discard of a shared block stores an index entry, and at 96.5% a disk refuses entries that need a new index page. The replicas refuse
-  different discards, so the next attachment must merge and seal the chunk. `src/storage/operations/chunk_writer.cc` gives that merge no more room than the
-  discards had, and the client fails the read.
-- **Fix.** None has been tried.
-- **Test.** `test_clone_serves_reads_after_its_discards_have_filled_the_cluster` in `tests/known_bugs/test_discard_bugs.py`.
+- **Found by** an independent test of the system's limits, run by a model.
+- **Symptom.** An image filled the smallest of three disks to 90%, and 27 clones each discarded every second block, until discards failed with
+  `ENOSPC`. After a detach and an attach, so did 107 of 107 reads of unchanged blocks of the last clone, with all servers up.
+- **Cause.** A discard of a shared block stores an index entry, and at 96.5% a disk refused entries that need a new index page. The replicas refused
+  different discards, so the next attachment had to merge and seal the chunk. That merge had no more room than the discards.
+- **Fix.** Discards stop at 96%, a replica's catch-up at 96.3%, and the pages of merges at 97%. That is room for the entries of scattered discards over twice the disk's size.
+- **Tests.** `test_clone_serves_reads_after_its_discards_have_filled_the_cluster`, `DiscardsLeaveIndexPagesForCatchUpAndSeals`.

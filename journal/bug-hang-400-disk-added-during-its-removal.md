@@ -1,7 +1,9 @@
-# HANG-400: `disk add` directly after `disk remove` times out (open)
+# HANG-400: `disk add` directly after `disk remove` timed out
 
 - **Found by** an independent test of disk replacements, run by a model. Release 0.3.0 has it too.
-- **Symptom.** As soon as `disk list` no longer has a removed disk, `disk add` of its path is accepted. The command then says that it waits for a missing disk,
-  and fails after a minute. A second `disk add` works, and so does one after `kobalt wait --healthy`. No data is lost.
-- **Probable cause,** from the code: the removal's directive still exists, so `DiskController::apply_directives` drops the path again. No fix was tried.
-- **Test.** `tests/known_bugs/test_disk_addition_bugs.py`.
+- **Symptom.** As soon as `disk list` no longer had a removed disk, `disk add` of its path was accepted. The command then waited for a missing disk, and failed after a minute.
+- **Cause.** The monitors delete the removal's directive only when a heartbeat lacks the disk. If the addition came first, the server applied the directive again.
+- **Fix.** A server applies a directive only once to a disk that has left its registration. A disk that it has removed returns only after a format, so the directive does not name it.
+- **Wrong guess.** The first half seemed enough. But a drained disk is empty, so it registered again under its old id, and was removed a second time.
+- **Not covered.** A server that restarts between the addition and the format, which is about a second on a healthy cluster, applies the directive again.
+- **Test.** `test_disk_is_added_again_directly_after_its_removal`.

@@ -1,9 +1,9 @@
-# SEC-57: a removed disk keeps its key slots if its server restarts before the key is destroyed
+# SEC-57: a removed disk kept its key slots if its server restarted before the key was destroyed
 
 - **Found by** an independent review of the fix of DATA-231, run by a model.
-- **State.** Open. No fix was attempted.
-- **Symptom.** A disk from `disk add` is removed while another server is down, and its own server restarts. `disk.key_destroyed` is logged, but both slots are intact, so the recovery key still opens the disk.
-- **Cause.** After the restart no `Disk` exists for the removed path, so `DiskSet::erase_key_slots` finds nothing to erase. A disk from `--disk` is not affected.
-- **Lead.** Keep the path until the key is destroyed, in the key ring or in the monitors' order. Either is a new stored field.
-- **Workaround.** Run `kobalt disk erase` on the removed disk.
-- **Test.** The expected failure `test_removed_disk_loses_its_key_slots_after_a_restart`.
+- **Symptom.** A disk from `disk add` was removed while another server was down, and its own server restarted. `disk.key_destroyed` was logged, but both slots were intact, so the recovery key still opened the disk.
+- **Cause.** After the restart the server did not know the path. The same held for a removed `--disk` that the operator had deleted from the command line.
+- **Fix.** The path of a disk with a key stays in `DiskPaths.removed`. Before a server destroys one of its own keys, it reads the labels at those paths. It forgets a path afterwards, unless its command line has it.
+- **Wrong guess.** It seemed to need a new stored field. Earlier releases ignore a removed path that their command line lacks.
+- **Cost.** One more registration after the key's destruction. Until then, a `--disk` option with that path counts as removed.
+- **Test.** `test_removed_disk_loses_its_key_slots_after_a_restart`.

@@ -132,15 +132,25 @@ void DiskController::apply_directives(const proto::DiskOrders& orders) {
     if (report != heartbeat.disks().end() && report->partition_count() == 0 &&
         (!report->is_registered() ||
          absl::c_linear_search(orders.released_disk_ids(), directive.disk_id()))) {
-      // The path of an unseen disk is a guess. Another guess would undo a `disk add` of that path.
-      if (directive.goal() == proto::DISK_GOAL_REMOVE && !report->path().empty() &&
-          !removed_disk_ids_.insert(directive.disk_id()).second && report->is_unseen()) {
-        continue;
-      }
       directive.goal() == proto::DISK_GOAL_REMOVE
-          ? components_.disks.remove_path(report->path())
+          ? remove_path(directive, *report)
           : components_.disks.close_for_conversion(directive.disk_id());
     }
+  }
+}
+
+void DiskController::remove_path(const proto::DiskDirective& directive,
+                                 const proto::DiskReport& report) {
+  if (report.path().empty()) {
+    return;
+  }
+  const auto [entry, is_first] = removal_sequences_.try_emplace(directive.disk_id());
+  const bool is_repeated =
+      std::exchange(entry->second, directive.sequence()) == directive.sequence();
+  // A directive outlasts the removal, and must not undo a later `disk add`. Only that lists a disk
+  // again that has left the registration. The path of an unseen disk is a guess.
+  if (is_first || (!report.is_unseen() && (report.is_registered() || !is_repeated))) {
+    components_.disks.remove_path(report.path());
   }
 }
 

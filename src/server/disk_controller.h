@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include "protocol/rpc/monitor_channel.h"
 #include "protocol/rpc/responder.h"
@@ -39,6 +39,7 @@ class DiskController {
   /// Passes the monitors' list of removed disks to the DiskSet. `done` also runs after an error.
   void fetch_removed_disks(Task done);
   void apply_directives(const proto::DiskOrders& orders);
+  void remove_path(const proto::DiskDirective& directive, const proto::DiskReport& report);
   void follow_salvage_order(const proto::SalvageOrder& order);
   void begin_salvage_merge();
   [[nodiscard]] bool is_salvage_step_complete() const;
@@ -47,8 +48,8 @@ class DiskController {
   Components components_;
   DiskBalancer balancer_;
   std::vector<int> followed_disks_;
-  /// The disks whose path this process has removed.
-  absl::btree_set<std::uint64_t> removed_disk_ids_;
+  /// By disk id, the sequence of the directive for which this process has removed the disk's path.
+  absl::btree_map<std::uint64_t, std::uint64_t> removal_sequences_;
   bool is_fetching_removed_disks_ = false;
 
   proto::SalvageOrder salvage_order_;

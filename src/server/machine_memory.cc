@@ -14,14 +14,16 @@ struct CgroupFiles {
   const char* marker;
   const char* mount_path;
   const char* limit_name;
+  /// The limit beyond which the kernel throttles the cgroup, or null.
+  const char* throttle_name;
   const char* usage_name;
   const char* cache_key;
 };
 
-constexpr CgroupFiles kVersion2Files{"0::/", "sys/fs/cgroup", "memory.max", "memory.current",
-                                     "inactive_file"};
-constexpr CgroupFiles kVersion1Files{":memory:/", "sys/fs/cgroup/memory", "memory.limit_in_bytes",
-                                     "memory.usage_in_bytes", "total_inactive_file"};
+constexpr CgroupFiles kVersion2Files{"0::/",        "sys/fs/cgroup",  "memory.max",
+                                     "memory.high", "memory.current", "inactive_file"};
+constexpr CgroupFiles kVersion1Files{":memory:/", "sys/fs/cgroup/memory",  "memory.limit_in_bytes",
+                                     nullptr,     "memory.usage_in_bytes", "total_inactive_file"};
 
 /// Returns the number after `key` in a file of such lines, or the first number if `key` is empty.
 std::optional<std::uint64_t> read_number(const std::filesystem::path& path,
@@ -40,7 +42,12 @@ std::optional<std::uint64_t> read_number(const std::filesystem::path& path,
 
 void apply_cgroup_limit(const std::filesystem::path& directory, const CgroupFiles& files,
                         MachineMemory& memory) {
-  const std::optional<std::uint64_t> limit_bytes = read_number(directory / files.limit_name);
+  std::optional<std::uint64_t> limit_bytes = read_number(directory / files.limit_name);
+  if (const auto throttle_bytes = files.throttle_name != nullptr
+                                      ? read_number(directory / files.throttle_name)
+                                      : std::nullopt) {
+    limit_bytes = std::min(*throttle_bytes, limit_bytes.value_or(*throttle_bytes));
+  }
   if (!limit_bytes) {
     return;
   }

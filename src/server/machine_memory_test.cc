@@ -41,6 +41,16 @@ TEST_F(MachineMemoryTest, UsesTightestCgroupOfVersion2) {
   expect_memory(500'000, 150'000);
 }
 
+TEST_F(MachineMemoryTest, UsesLowerOfMemoryHighAndMemoryMax) {
+  write_file("proc/self/cgroup", "0::/\n");
+  write_file("sys/fs/cgroup/memory.max", "max\n");
+  write_file("sys/fs/cgroup/memory.high", "400000\n");
+  write_file("sys/fs/cgroup/memory.current", "100000\n");
+  expect_memory(400'000, 300'000);
+  write_file("sys/fs/cgroup/memory.max", "300000\n");
+  expect_memory(300'000, 200'000);
+}
+
 TEST_F(MachineMemoryTest, UsesCgroupOfVersion1InContainer) {
   write_file("proc/self/cgroup", "5:cpu:/docker/1\n4:memory:/docker/1\n");
   write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "300000\n");

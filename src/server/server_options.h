@@ -79,7 +79,7 @@ struct ServerOptions {
   std::function<bool(TimePoint now)> has_spare_cores = [](TimePoint /*now*/) { return false; };
   /// A disk that completes nothing for this long is offline.
   Duration disk_timeout = std::chrono::seconds(15);
-  /// For each disk.
+  /// For each of `disk_paths`. Added and removed disks do not change the sums of their memory.
   StoreOptions store;
   Duration heartbeat_interval = std::chrono::milliseconds(500);
   /// The shortest interval between two comparisons of every partition with its other members.

@@ -101,6 +101,10 @@ class DiskStore {
   /// or in format version 1.
   virtual void grow_disk(Callback<void> callback) = 0;
 
+  /// May precede open_disk. An open store frees the excess in the background. A read index that
+  /// was disabled when the store opened stays so.
+  virtual void set_memory_limits(const MemoryLimits& limits) = 0;
+
   [[nodiscard]] virtual FormatStatus get_format_status() const = 0;
   [[nodiscard]] virtual DiskErrorCounts get_error_counts() const = 0;
   [[nodiscard]] virtual const DiskLabel& get_label() const = 0;

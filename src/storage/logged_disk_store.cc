@@ -49,6 +49,14 @@ class LoggedDiskStore final : public DiskStore {
     }
   }
 
+  void set_memory_limits(const MemoryLimits& limits) override {
+    options_.index_cache_bytes = limits.index_cache_bytes;
+    options_.read_index_bytes = limits.read_index_bytes;
+    if (store_) {
+      store_->set_memory_limits(limits);
+    }
+  }
+
   [[nodiscard]] FormatStatus get_format_status() const override {
     const StoreState& state = get_store().get_context().state;
     return {state.superblock.format, !state.is_version_1() && !state.status.is_migrated};

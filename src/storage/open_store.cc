@@ -51,6 +51,21 @@ void OpenStore::grow_disk(Callback<void> callback) {
       std::move(callback));
 }
 
+void OpenStore::set_memory_limits(const MemoryLimits& limits) {
+  context_.state.set_cache_size(limits.index_cache_bytes);
+  context_.policy.set_cache_size(limits.index_cache_bytes);
+  context_.address_hints = AddressHints(context_.policy.get_max_hint_bytes());
+  context_.block_cache = BlockCache(context_.policy.get_max_cached_blocks());
+  context_.read_index.set_max_size(limits.read_index_bytes);
+  resize_page_cache();
+  schedule_waiting_work();
+}
+
+void OpenStore::resize_page_cache() {
+  context_.page_cache.set_max_size(context_.policy.get_page_cache_bytes() -
+                                   context_.address_hints.get_size_bytes());
+}
+
 void OpenStore::update_superblock(bool is_needed, SuperblockWriter::Change change,
                                   Callback<void> callback) {
   if (!is_needed || context_.pipeline.get_failure()) {
@@ -81,8 +96,8 @@ void OpenStore::prepare_commit(LogPayload& payload) {
 
 void OpenStore::handle_durable_commit(CommitId commit_id) {
   context_.reclaimer.set_durable_commit_id(commit_id);
-  context_.page_cache.set_max_size(context_.policy.get_page_cache_bytes() -
-                                   context_.address_hints.get_size_bytes());
+  context_.policy.lower_overlay_limit();
+  resize_page_cache();
   context_.page_cache.set_durable_commit_id(commit_id);
   checkpointer_.handle_durable_commit(commit_id);
   migrator_.start_if_needed();
@@ -114,7 +129,7 @@ void OpenStore::resume_waiting_work() {
   }
   if (!context_.state.is_read_only) {
     const std::array has_more = {flusher_.start_flushes(), resolver_.start_resolutions(),
-                                 pager_.start_paging()};
+                                 pager_.start_paging(), context_.read_index.evict_excess()};
     if (std::ranges::count(has_more, true) > 0 && !maintenance_timer_.is_pending()) {
       // Unlike a deferred task, it lets the loop handle its events first.
       maintenance_timer_.start({}, [this] { resume_waiting_work(); });

@@ -32,6 +32,7 @@ class OpenStore final : private CommitPipeline::Observer {
   void rewrite_metadata(Callback<void> callback);
   void upgrade_format(Callback<void> callback);
   void grow_disk(Callback<void> callback);
+  void set_memory_limits(const MemoryLimits& limits);
 
   [[nodiscard]] const StoreContext& get_context() const { return context_; }
   [[nodiscard]] ChunkWriter& get_writer() { return writer_; }
@@ -49,6 +50,7 @@ class OpenStore final : private CommitPipeline::Observer {
 
   /// Applies `change` if `is_needed`, and adapts the store to the new superblock.
   void update_superblock(bool is_needed, SuperblockWriter::Change change, Callback<void> callback);
+  void resize_page_cache();
   void schedule_waiting_work();
   void resume_waiting_work();
 

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from dev_cluster import CHUNK_BYTES, MIB, TIMEOUT_SECONDS, wait_until
 from disk_steps import cover_first_disks, create_blank_disk, list_disks, wait_for_disk_state
+from encryption_steps import create_marked_volume
 from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, write_range
 
 DISK_BYTES = 256 * MIB
@@ -74,6 +75,18 @@ def test_disk_is_drained_removed_and_erased(start_cluster, start_load, server_co
     load.finish_and_verify()
     cluster.check_replicas_identical()
     assert path.read_bytes() == bytes(DISK_BYTES)
+
+
+def test_disk_is_added_again_directly_after_its_removal(start_cluster):
+    """HANG-400."""
+    cluster = start_cluster(servers=3, disks=2, disk_size="64M", partitions=16, rebuild_delay="3s")
+    create_marked_volume(cluster)
+    path = cluster.get_disk_paths("server-1")[1]
+    for _ in range(2):
+        cluster.run_kobalt("disk", "remove", list_disks(cluster)[path]["id"])
+        wait_until(lambda: path not in list_disks(cluster), "the disk is removed")
+        cluster.run_kobalt("disk", "add", path, "--server", 1)
+        wait_for_disk_state(cluster, path, "up")
 
 
 def test_disk_commands_refuse_what_would_lose_data(start_cluster, tmp_path):

@@ -4,7 +4,14 @@ import shutil
 
 from dev_cluster import BLOCK_BYTES, MIB, wait_until
 from disk_faults import throttle_disk
-from disk_steps import count_formats, create_blank_disk, list_disks, wait_for_disk_state
+from disk_steps import (
+    count_formats,
+    create_blank_disk,
+    get_command_line,
+    list_disks,
+    run_server,
+    wait_for_disk_state,
+)
 from encryption_steps import check_marked_volume, create_marked_volume, get_key_directory
 from test_deployment import deployment  # noqa: F401
 from test_encryption import get_restore_arguments, list_destructions, list_findings
@@ -101,6 +108,40 @@ def test_slots_of_an_attached_disk_are_erased_with_its_key(start_cluster):
     cluster.run_kobalt("disk", "remove", disk_id)
     wait_until(lambda: list_destructions(cluster), "the destruction is logged")
     assert read_slots(path) == [EMPTY_SLOT, EMPTY_SLOT]
+
+
+def test_removed_disk_loses_its_key_slots_after_a_restart(start_cluster):
+    """SEC-57."""
+    cluster = start_cluster(**OPTIONS | {"servers": 5})
+    path = create_blank_disk(cluster.directory / "added", 64 * MIB)
+    cluster.run_kobalt("disk", "add", path, "--server", 1)
+    wait_for_disk_state(cluster, path, "up")
+    wait_until(lambda: EMPTY_SLOT not in read_slots(path), "the key slots are written")
+    disk_id = list_disks(cluster)[path]["id"]
+    cluster.run_kobalt("server", "drain", 1)
+    wait_until(
+        lambda: all(1 not in row for row in cluster.query_json("map", "show")["partitions"]),
+        "server 1 is drained",
+    )
+    cluster.wait_until_healthy()
+    # The destruction of the key waits for server 3.
+    cluster.stop_processes("server-3")
+    wait_until(lambda: not cluster.list_servers()["server-3"]["is_up"], "server 3 is down")
+    cluster.run_kobalt("disk", "remove", disk_id)
+    wait_until(lambda: path not in list_disks(cluster), "the disk has left")
+    cluster.stop_processes("server-1")
+    cluster.start_processes("server-1", "server-3")
+    wait_until(
+        lambda: disk_id in cluster.run_kobalt("log", "--action", "disk.key_destroyed").stdout,
+        "the key is destroyed",
+    )
+    assert read_slots(path) == [EMPTY_SLOT, EMPTY_SLOT]
+
+    # The server forgets the path, so that its command line can name it later.
+    command_line = [*get_command_line(cluster, "server-1"), "--disk", path]
+    cluster.stop_processes("server-1")
+    with run_server(command_line, cluster.directory / "server.log"):
+        wait_for_disk_state(cluster, path, "up")
 
 
 def test_replacement_of_the_recovery_key_waits_for_a_failed_store(start_cluster, tmp_path):

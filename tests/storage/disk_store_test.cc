@@ -380,6 +380,26 @@ TEST_F(DiskStoreTest, ExhaustedIndexSpaceLeavesOverwritesWorking) {
   EXPECT_TRUE(write_blocks({2, 0}, {0, 1}, BlockContent::kZero));
 }
 
+// HANG-232.
+TEST_F(DiskStoreTest, DiscardsLeaveIndexPagesForCatchUpAndSeals) {
+  fill_disk();
+  std::uint32_t discard_count = 0;
+  const auto discard_until_refused = [&](SpacePolicy policy) {
+    constexpr std::uint32_t kDiscardsPerChunk = kBlocksPerChunk / 2;
+    const std::uint32_t initial_count = discard_count;
+    for (;; ++discard_count) {
+      const ChunkKey key{2, discard_count / kDiscardsPerChunk};
+      const BlockRange range{static_cast<std::uint16_t>(discard_count % kDiscardsPerChunk * 2), 1};
+      if (!merge_fragment(key, make_fragment(key, range, 1, BlockContent::kZero), policy)) {
+        return discard_count - initial_count;
+      }
+    }
+  };
+  EXPECT_GT(discard_until_refused(SpacePolicy::kKeepReserve), 50'000);
+  EXPECT_GT(discard_until_refused(SpacePolicy::kUseCatchUpReserve), 3'000);
+  EXPECT_GT(discard_until_refused(SpacePolicy::kUseRepairReserve), 10'000);
+}
+
 TEST_F(DiskStoreTest, ChunkTableGrowsUntilItsBytesFillDisk) {
   ChunkIndex chunk_count = 0;
   for (bool has_space = true; has_space;) {

@@ -149,6 +149,35 @@ TEST_F(ReadIndexTest, StaysWithinItsLimit) {
   EXPECT_NEAR(measure_reads(), 1.45, 0.15);
 }
 
+// PROMISE-82.
+TEST_F(ReadIndexTest, FollowsChangesOfItsLimit) {
+  fill_volume();
+  scheduler.run_until_idle();
+  ASSERT_NEAR(measure_reads(), 1, 0.05);
+
+  get_store().set_memory_limits({options.index_cache_bytes, kBlockCount * 5 / 2});
+  scheduler.run_until_idle();
+  EXPECT_NEAR(measure_reads(), 1.45, 0.15);
+
+  get_store().set_memory_limits({options.index_cache_bytes, options.read_index_bytes});
+  measure_reads();
+  EXPECT_NEAR(measure_reads(), 1, 0.05);
+}
+
+// PROMISE-82.
+TEST_F(ReadIndexTest, IndexCacheShrinksUnderWrites) {
+  const std::uint64_t small_cache_bytes = std::exchange(options.index_cache_bytes, 64 << 20);
+  reopen_disk();
+  fill_volume();
+  overwrite_blocks(2000);
+  measure_reads(ReadMode::kWithData);
+  ASSERT_NEAR(measure_reads(ReadMode::kWithData), 1, 0.05);
+
+  get_store().set_memory_limits({small_cache_bytes, 0});
+  overwrite_blocks(100);
+  EXPECT_GT(measure_reads(ReadMode::kWithData), 1.8);
+}
+
 TEST_F(ReadIndexTest, DamagedBlockIsUnknownAndKeepsItsVersion) {
   fill_volume();
   reopen_disk();

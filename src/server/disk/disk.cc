@@ -271,6 +271,10 @@ void Disk::update_key_slots() {
 
 void Disk::maintain_store() {
   update_key_slots();
+  if (const MemoryLimits limits = context_.get_memory_limits();
+      std::exchange(memory_limits_, limits) != limits) {
+    store_->set_memory_limits(limits);
+  }
   const std::uint64_t size_bytes = device_->get_size_bytes();
   if (!context_.is_finalized || context_.options.keeps_first_disk_format ||
       std::exchange(maintained_size_bytes_, size_bytes) == size_bytes) {

@@ -66,6 +66,8 @@ struct DiskContext {
   std::function<bool(std::uint64_t disk_id)> is_retired;
   /// Judges a disk whose store has just opened. kCorrupted fails it; other errors keep it offline.
   std::function<Result<void>(const Disk&)> check_disk;
+  /// Returns each disk's share of the server's memory.
+  std::function<MemoryLimits()> get_memory_limits;
   /// Runs when a disk has closed, and after each attempt to open one.
   std::function<void()> handle_change;
 };
@@ -154,8 +156,8 @@ class Disk {
   void resume_serving();
   /// Advances DiskRecord::settled_generation_revision to the server's `revision`.
   void settle_generations(std::uint64_t revision);
-  /// Updates the key slots, raises the store's format once that is allowed, and extends it if the
-  /// device has grown.
+  /// Updates the key slots and the memory limits, raises the store's format once that is allowed,
+  /// and extends it if the device has grown.
   void maintain_store();
   /// An operator's decision to use the disk clears the evidence against it.
   void apply_directive(const proto::DiskDirective& directive);
@@ -267,6 +269,7 @@ class Disk {
 
   std::unique_ptr<DeviceHandle> device_;
   std::unique_ptr<DiskStore> store_;
+  MemoryLimits memory_limits_;
   /// The store was open, and has not failed its operations yet.
   bool is_store_active_ = false;
   proto::DiskRecord record_;

@@ -90,6 +90,8 @@ void Disk::create_store() {
     device_->disconnect_device();
     close_disk(error);
   });
+  memory_limits_ = context_.get_memory_limits();
+  store_->set_memory_limits(memory_limits_);
 }
 
 void Disk::start_opening() {

@@ -58,6 +58,7 @@ DiskSet::DiskSet(EventLoop& loop, ClusterId cluster_id, const ServerOptions& opt
                .find_user = [this](std::uint64_t disk_id) { return find_user(disk_id); },
                .is_retired = [this](std::uint64_t disk_id) { return is_retired(disk_id); },
                .check_disk = [this](const Disk& disk) { return check_disk(disk); },
+               .get_memory_limits = [this] { return divide_memory(); },
                .handle_change = std::move(change_handler)},
       maintenance_timer_(loop) {
   KOBALT_CHECK(!options.disk_paths.empty() && options.disk_paths.size() <= kMaxDiskCount);
@@ -106,6 +107,16 @@ bool DiskSet::is_configured(const Disk& disk) const {
 bool DiskSet::is_listed(const Disk& disk) const {
   return absl::c_linear_search(paths_.added(), disk.get_path()) ||
          (is_configured(disk) && !absl::c_linear_search(paths_.removed(), disk.get_path()));
+}
+
+MemoryLimits DiskSet::divide_memory() const {
+  const auto uses_memory = [this](const Disk* disk) {
+    return disk->get_status() >= DiskStatus::kReadOnly || is_listed(*disk);
+  };
+  const auto disk_count = std::max<std::uint64_t>(std::ranges::count_if(disks_, uses_memory), 1);
+  const ServerOptions& options = context_.options;
+  return {options.store.index_cache_bytes * options.disk_paths.size() / disk_count,
+          options.store.read_index_bytes * options.disk_paths.size() / disk_count};
 }
 
 bool DiskSet::has_absent_disk() const {
@@ -335,7 +346,8 @@ Result<void> DiskSet::check_disk(const Disk& disk) {
     return tl::unexpected(make_rollback_error());
   }
   if (verdict == RollbackVerdict::kUnregistered &&
-      (has_any_partition(disk.get_record().partitions()) || !is_listed(disk))) {
+      (has_any_partition(disk.get_record().partitions()) || !is_listed(disk) ||
+       removed_disk_ids_.contains(disk.get_disk_id()))) {
     return make_error(ErrorCode::kCorrupted,
                       "its copies are outdated; it is erased once they are fully replicated");
   }
@@ -350,7 +362,20 @@ Result<void> DiskSet::check_disk(const Disk& disk) {
   return {};
 }
 
+bool DiskSet::probe_removed_paths() {
+  for (const std::string& path : paths_.removed()) {
+    if (std::ranges::count(disks_, path, &Disk::get_path) == 0 && disks_.size() < kMaxDiskCount) {
+      ++removed_path_probe_count_;
+      find_or_add_disk(path).open_disk(OpenMode::kProbe, [this] { --removed_path_probe_count_; });
+    }
+  }
+  return removed_path_probe_count_ > 0;
+}
+
 bool DiskSet::erase_key_slots(std::uint64_t disk_id) {
+  if (keys_.find_key(disk_id) && probe_removed_paths()) {
+    return true;
+  }
   const auto disk = std::ranges::find(disks_, disk_id, &Disk::get_disk_id);
   if (disk != disks_.end() && key_slot_erasures_.try_emplace(disk_id, false).second) {
     (*disk)->open_disk(OpenMode::kEraseKeySlots,
@@ -367,6 +392,12 @@ void DiskSet::apply_key_orders(proto::KeyOrders orders) {
   };
   disk_ids.erase(std::remove_if(disk_ids.begin(), disk_ids.end(), is_in_use), disk_ids.end());
   keys_.apply_orders(orders);
+  for (const Disk* disk : disks_) {
+    if (!disk_ids.empty() && !disk->is_opening() && !must_remember_removal(*disk) &&
+        absl::c_linear_search(paths_.removed(), disk->get_path())) {
+      set_listed(*disk, false);
+    }
+  }
 }
 
 void DiskSet::close_for_conversion(std::uint64_t disk_id) {
@@ -390,12 +421,16 @@ void DiskSet::learn_paths(const proto::DiskPaths& paths) {
   }
 }
 
+bool DiskSet::must_remember_removal(const Disk& disk) const {
+  return is_configured(disk) || keys_.find_key(disk.get_labeled_disk_id()).has_value();
+}
+
 void DiskSet::set_listed(const Disk& disk, bool is_listed) {
   const std::string& path = disk.get_path();
   for (auto* list : {paths_.mutable_added(), paths_.mutable_removed()}) {
     list->erase(std::remove(list->begin(), list->end(), path), list->end());
   }
-  if (is_listed != is_configured(disk)) {
+  if (is_listed ? !is_configured(disk) : must_remember_removal(disk)) {
     is_listed ? paths_.add_added(path) : paths_.add_removed(path);
   }
   paths_.set_revision(paths_.revision() + 1);
@@ -670,6 +705,7 @@ void DiskSet::remove_path(const std::string& path) {
   if (is_listed(**disk)) {
     set_listed(**disk, false);
   }
+  removed_disk_ids_.insert((*disk)->get_disk_id());
   // A probe opens even an unlisted disk for as long as it is registered.
   (*disk)->close_disk({ErrorCode::kUnavailable, "an operator removed it"});
 }

@@ -132,6 +132,7 @@ class DiskSet {
   [[nodiscard]] bool is_needed(std::uint64_t disk_id) const;
   [[nodiscard]] bool is_configured(const Disk& disk) const;
   [[nodiscard]] bool is_listed(const Disk& disk) const;
+  [[nodiscard]] MemoryLimits divide_memory() const;
   [[nodiscard]] bool is_retired(std::uint64_t disk_id) const;
   /// See has_unknown_disk.
   [[nodiscard]] bool is_unknown(const Disk& disk) const;
@@ -140,6 +141,12 @@ class DiskSet {
   [[nodiscard]] Result<void> check_addable(const Disk& disk) const;
   /// Whether the disk's contents are no longer needed, and it can be used again.
   [[nodiscard]] bool may_overwrite(const Disk& disk) const;
+  /// Reads the labels at the paths that an earlier process removed. Returns whether that is still
+  /// running.
+  bool probe_removed_paths();
+  /// Whether DiskPaths.removed needs the path: to override the command line, or to erase the key
+  /// slots when the disk's key is destroyed.
+  [[nodiscard]] bool must_remember_removal(const Disk& disk) const;
   /// Starts the one attempt to erase the disk's key slots. Returns whether it is still running.
   bool erase_key_slots(std::uint64_t disk_id);
   [[nodiscard]] bool may_format(const Disk& disk) const;
@@ -163,10 +170,13 @@ class DiskSet {
   /// The disks that were registered with this founding, or that this process has formatted.
   absl::btree_set<std::uint64_t> known_disk_ids_;
   bool has_removed_disk_list_ = false;
+  /// Such a disk returns only with a new id, because the directive that removed it may still exist.
+  absl::btree_set<std::uint64_t> removed_disk_ids_;
   absl::btree_set<std::uint64_t> given_up_disk_ids_;
   absl::btree_set<std::uint64_t> condemned_disk_ids_;
   /// By disk id, whether the attempt to erase its key slots has ended.
   absl::btree_map<std::uint64_t, bool> key_slot_erasures_;
+  std::size_t removed_path_probe_count_ = 0;
   /// By credential id, so that a forged position hides no other client's.
   absl::btree_map<std::uint64_t, PositionReports> client_positions_;
   /// Why released disks failed, by disk index, until they are formatted.

@@ -41,6 +41,10 @@ class RemoteStore final : public DiskStore {
     loop_.run_exclusively([&] { store_->set_position_observer(std::move(observer)); });
   }
 
+  void set_memory_limits(const MemoryLimits& limits) override {
+    loop_.run_exclusively([&] { store_->set_memory_limits(limits); });
+  }
+
   [[nodiscard]] FormatStatus get_format_status() const override {
     return call_getter(&DiskStore::get_format_status);
   }

@@ -15,15 +15,17 @@ struct PurposeLimits {
 
 /// By SpacePurpose. The last 2% of the data area holds the new copies of blocks that are being
 /// overwritten. Discards must leave room for data in a chunk table of fixed size.
-constexpr std::array<PurposeLimits, 9> kPurposeLimits = {{{940, 75},
-                                                          {930, 88},
-                                                          {935, 88},
-                                                          {938, 88},
-                                                          {950, 94},
-                                                          {955, 94},
-                                                          {965, 100},
-                                                          {973, 100},
-                                                          {980, 100}}};
+constexpr std::array<PurposeLimits, 11> kPurposeLimits = {{{940, 75},
+                                                           {930, 88},
+                                                           {935, 88},
+                                                           {938, 88},
+                                                           {950, 94},
+                                                           {955, 94},
+                                                           {960, 100},
+                                                           {963, 100},
+                                                           {970, 100},
+                                                           {975, 100},
+                                                           {980, 100}}};
 
 constexpr std::uint64_t kMaxCommitLogBytes = 256 << 10;
 /// With the largest mutation, covers how far a commit and the overlay can exceed their limits.
@@ -43,6 +45,9 @@ std::uint64_t subtract_or_zero(std::uint64_t minuend, std::uint64_t subtrahend) 
   return minuend - std::min(minuend, subtrahend);
 }
 
+/// A quarter of the checkpoint.
+std::uint64_t get_max_overlay_bytes(std::uint64_t log_bytes) { return log_bytes / 5 / 4; }
+
 }  // namespace
 
 CapacityPolicy::CapacityPolicy(const StoreState& state, const SpaceReclaimer& reclaimer,
@@ -53,16 +58,22 @@ CapacityPolicy::CapacityPolicy(const StoreState& state, const SpaceReclaimer& re
       checkpoint_interval_bytes_(options.checkpoint_interval_bytes),
       max_commit_log_bytes_(std::min(log_bytes_ / 128, kMaxCommitLogBytes)),
       max_commit_data_bytes_(std::max<std::uint64_t>(options.max_commit_data_bytes, 1)),
-      cache_bytes_(options.index_cache_bytes),
-      max_cached_blocks_(is_memory ? 0 : cache_bytes_ * 3 / 16 / kBlockBytes),
-      max_hint_bytes_(is_memory ? 0 : cache_bytes_ * 3 / 16),
-      max_middle_layers_(cache_bytes_ / 8 / kLayerMemoryBytes) {
+      is_memory_(is_memory) {
   const std::uint64_t checkpoint_bytes = log_bytes_ / 5;
-  const std::uint64_t overlay_bytes = checkpoint_bytes / 4;
   const std::uint64_t bitmap_bytes = state.superblock.geometry.data_block_count / 8;
-  max_table_bytes_ = checkpoint_bytes - std::min(overlay_bytes + bitmap_bytes, checkpoint_bytes);
-  max_excess_entries_ = std::min(overlay_bytes / sizeof(IndexEntry),
-                                 cache_bytes_ * (is_memory ? 12 : 7) / 16 / kEntryMemoryBytes);
+  max_table_bytes_ =
+      subtract_or_zero(checkpoint_bytes, get_max_overlay_bytes(log_bytes_) + bitmap_bytes);
+  set_cache_size(options.index_cache_bytes);
+}
+
+void CapacityPolicy::set_cache_size(std::uint64_t cache_bytes) {
+  cache_bytes_ = cache_bytes;
+  max_cached_blocks_ = is_memory_ ? 0 : cache_bytes * 3 / 16 / kBlockBytes;
+  max_hint_bytes_ = is_memory_ ? 0 : cache_bytes * 3 / 16;
+  max_middle_layers_ = cache_bytes / 8 / kLayerMemoryBytes;
+  max_excess_entries_ = std::min(get_max_overlay_bytes(log_bytes_) / sizeof(IndexEntry),
+                                 cache_bytes * (is_memory_ ? 12 : 7) / 16 / kEntryMemoryBytes);
+  full_excess_entries_ = std::max(full_excess_entries_, max_excess_entries_);
 }
 
 std::uint64_t CapacityPolicy::get_page_cache_bytes() const {

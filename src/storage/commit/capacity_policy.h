@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "storage/commit/store_state.h"
 #include "storage/space/space_reclaimer.h"
 
@@ -13,6 +15,9 @@ enum class SpacePurpose : std::uint8_t {
   kCatchUp,
   kRepair,
   kSeal,
+  /// For index entries without data, in slots that have no page. They leave pages to the seals.
+  kDiscardEntry,
+  kCatchUpEntry,
   kIndexPage,
   kPageSplit,
   kArchive
@@ -28,6 +33,15 @@ class CapacityPolicy {
   /// A device that `is_memory` needs neither cached data nor address hints.
   CapacityPolicy(const StoreState& state, const SpaceReclaimer& reclaimer,
                  const StoreOptions& options, bool is_memory);
+
+  /// Divides StoreOptions::index_cache_bytes. So that writes do not wait until a large overlay has
+  /// shrunk, it is full only at its previous limit, which each lower_overlay_limit reduces.
+  void set_cache_size(std::uint64_t cache_bytes);
+  void lower_overlay_limit() {
+    full_excess_entries_ = std::clamp<std::uint64_t>(
+        state_.chunks.get_excess_entries().total + max_excess_entries_ / 8, max_excess_entries_,
+        full_excess_entries_);
+  }
 
   [[nodiscard]] DiskUsage get_usage() const;
   /// Returns whether the used space may increase by `block_count`.
@@ -67,7 +81,7 @@ class CapacityPolicy {
            max_excess_entries_ - max_excess_entries_ / 8 + flushing_count;
   }
   [[nodiscard]] bool is_overlay_full() const {
-    return state_.chunks.get_excess_entries().total > max_excess_entries_;
+    return state_.chunks.get_excess_entries().total > full_excess_entries_;
   }
   /// Returns whether a checkpoint could not hold further entries. The overlay gets so far only if
   /// there is no room for index pages.
@@ -97,11 +111,14 @@ class CapacityPolicy {
   std::uint64_t max_commit_log_bytes_;
   std::uint64_t max_commit_data_bytes_;
   std::uint64_t max_table_bytes_;
-  std::uint64_t max_excess_entries_;
-  std::uint64_t cache_bytes_;
-  std::uint64_t max_cached_blocks_;
-  std::uint64_t max_hint_bytes_;
-  std::uint64_t max_middle_layers_;
+  bool is_memory_;
+  std::uint64_t max_excess_entries_ = 0;
+  /// Exceeds `max_excess_entries_` only after that was reduced.
+  std::uint64_t full_excess_entries_ = 0;
+  std::uint64_t cache_bytes_ = 0;
+  std::uint64_t max_cached_blocks_ = 0;
+  std::uint64_t max_hint_bytes_ = 0;
+  std::uint64_t max_middle_layers_ = 0;
 };
 
 }  // namespace kobalt::storage

@@ -17,6 +17,10 @@ StoreState::StoreState(const Superblock& initial_superblock, const StoreOptions&
              options.index_cache_bytes / kCacheBytesPerObjectByte),
       allocator(superblock.geometry) {}
 
+void StoreState::set_cache_size(std::uint64_t index_cache_bytes) {
+  chunks.set_min_object_bytes(index_cache_bytes / kCacheBytesPerObjectByte);
+}
+
 void StoreState::finish_checkpoint() {
   KOBALT_CHECK(checkpoint && checkpoint->start.commit_id == superblock.log_start.commit_id);
   checkpoint.reset();

@@ -24,6 +24,9 @@ struct DroppedWrites {
 struct StoreState {
   StoreState(const Superblock& initial_superblock, const StoreOptions& options);
 
+  /// Follows a change of StoreOptions::index_cache_bytes.
+  void set_cache_size(std::uint64_t index_cache_bytes);
+
   /// What both copies on the disk hold.
   Superblock superblock;
   /// Where the next commit goes.

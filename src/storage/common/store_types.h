@@ -50,6 +50,14 @@ struct StoreOptions {
   Duration first_retry_delay = std::chrono::milliseconds(1);
 };
 
+/// The fields of StoreOptions that can change while the store is open.
+struct MemoryLimits {
+  std::uint64_t index_cache_bytes = 0;
+  std::uint64_t read_index_bytes = 0;
+
+  friend bool operator==(const MemoryLimits&, const MemoryLimits&) = default;
+};
+
 struct DiskUsage {
   /// The space for data and its index, including the reserve.
   std::uint64_t capacity_bytes = 0;

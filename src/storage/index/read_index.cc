@@ -103,6 +103,28 @@ void ReadIndex::erase_page(BlockAddress address) {
   }
 }
 
+void ReadIndex::set_max_size(std::uint64_t max_size_bytes) {
+  if (!shards_.empty()) {
+    max_size_bytes_ = max_size_bytes;
+    granted_bytes_ =
+        has_spare_memory_ != nullptr ? std::min(granted_bytes_, max_size_bytes) : max_size_bytes;
+  }
+}
+
+bool ReadIndex::evict_from_next_shard() {
+  Shard& shard = shards_[++eviction_count_ % shards_.size()];
+  std::vector<BlockAddress> addresses;
+  for (const auto& [address, page] : shard) {
+    addresses.push_back(address);
+  }
+  std::ranges::sort(addresses, {}, Random::mix_bits);
+  for (; !addresses.empty() && size_bytes_ > max_size_bytes_; addresses.pop_back()) {
+    erase_page(addresses.back());
+  }
+  shard.rehash(0);
+  return size_bytes_ > max_size_bytes_;
+}
+
 std::size_t ReadIndex::get_shard_index(BlockAddress address) const {
   return Random::mix_bits(address) % shards_.size();
 }

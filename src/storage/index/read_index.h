@@ -35,6 +35,11 @@ class ReadIndex {
   /// Has no effect unless the page is present.
   void erase_page(BlockAddress address);
 
+  /// Has no effect on a disabled index.
+  void set_max_size(std::uint64_t max_size_bytes);
+  /// Evicts a bounded part of what exceeds that size. Returns true if it should be called again.
+  bool evict_excess() { return size_bytes_ > max_size_bytes_ && evict_from_next_shard(); }
+
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
 
  private:
@@ -44,6 +49,7 @@ class ReadIndex {
   [[nodiscard]] std::uint64_t get_limit_bytes() const;
   void insert_page(const Page& page);
   void evict_page();
+  bool evict_from_next_shard();
 
   const SpaceAllocator& allocator_;
   std::uint64_t max_size_bytes_;

@@ -379,6 +379,12 @@ Result<void> ChunkWriter::check_space(ChunkView& view, std::span<const LayerChan
   const CapacityPolicy& policy = context_.policy;
   // With no room for new index pages, entries without a page would stay in the overlay.
   const bool is_overlay_unflushable = policy.is_overlay_full() && !flusher_.can_add_pages();
+  const bool lacks_page_space =
+      is_overlay_unflushable ||
+      (is_guest_policy(space_policy) && std::ranges::none_of(changes, &LayerChange::is_overwrite) &&
+       !policy.can_add_blocks(0, space_policy == SpacePolicy::kUseCatchUpReserve
+                                     ? SpacePurpose::kCatchUpEntry
+                                     : SpacePurpose::kDiscardEntry));
   std::uint64_t added_blocks = 0;
   std::uint64_t freed_blocks = 0;
   std::uint64_t replaced_blocks = 0;
@@ -391,7 +397,7 @@ Result<void> ChunkWriter::check_space(ChunkView& view, std::span<const LayerChan
     freed_blocks += change.replaced_data_blocks;
     replaced_blocks += change.replaced_data_blocks + change.replaced_unknown_blocks;
     entries_without_page +=
-        is_overlay_unflushable ? count_entries_without_page(layer, change.entries) : 0;
+        lacks_page_space ? count_entries_without_page(layer, change.entries) : 0;
     extends_table |= layer == nullptr;
     changes_versions |= change.digest_difference != 0;
   }

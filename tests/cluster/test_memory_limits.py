@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, STALL_SECONDS
 from disk_steps import create_blank_disk, list_disks
-from known_bug import SMALL_CLUSTER, check_symptom_absent, mark_known_bug
 from transfer_support import open_volume
 from verified_load import read_range, write_range
 
@@ -15,10 +14,15 @@ DELAY_SECONDS = 0.1
 
 
 @pytest.mark.full
-@mark_known_bug("PROMISE-82", is_strict=False)
 def test_added_disks_share_the_limit_of_the_read_index(start_cluster):
-    """128 KiB cover 21% of the volume. Only a covered cold read takes one device operation."""
-    options = SMALL_CLUSTER | {"disk_size": "256M", "partitions": 64, "index_cache": "64K"}
+    """PROMISE-82. 128 KiB cover 21% of the volume. Only a covered cold read takes one operation."""
+    options = {
+        "servers": 3,
+        "disks": 1,
+        "disk_size": "256M",
+        "partitions": 64,
+        "index_cache": "64K",
+    }
     cluster = start_cluster(**options)
     for index in range(9):
         path = create_blank_disk(cluster.directory / f"added-{index}", 256 * MIB)
@@ -48,4 +52,4 @@ def test_added_disks_share_the_limit_of_the_read_index(start_cluster):
         time.sleep(STALL_SECONDS)
         durations = list(map(measure_read_seconds, range(MIB, VOLUME_BYTES, CHUNK_BYTES)))
     covered_share = sum(seconds < 2 * DELAY_SECONDS for seconds in durations) / len(durations)
-    check_symptom_absent(covered_share < 0.4, f"the read index covers {covered_share:.0%}")
+    assert covered_share < 0.4

@@ -1,20 +1,26 @@
 """Discards of whole blocks on a full cluster."""
 
+import errno
 import os
 import random
 
+import nbd
 from dev_cluster import BLOCK_BYTES, GIB, MIB, TIMEOUT_SECONDS, wait_until
 from disk_steps import list_disks
-from known_bug import (
-    SMALL_CLUSTER,
-    check_symptom_absent,
-    mark_known_bug,
-    try_read,
-    wait_for_request,
-)
-from verified_load import OLD_BLOCK, connect_nbd, write_range
+from verified_load import OLD_BLOCK, connect_nbd, is_completed, read_range, write_range
 
 QUEUE_DEPTH = 64
+
+
+def is_refused(handle, cookie):
+    """Waits for a request, and returns whether it has failed with ENOSPC."""
+    try:
+        assert is_completed(handle, cookie, TIMEOUT_SECONDS)
+    except nbd.Error as error:
+        if error.errnum != errno.ENOSPC:
+            raise
+        return True
+    return False
 
 
 def discard_odd_blocks(handle, size_bytes):
@@ -25,14 +31,13 @@ def discard_odd_blocks(handle, size_bytes):
     for index in range(0, len(offsets), QUEUE_DEPTH):
         batch = offsets[index : index + QUEUE_DEPTH]
         cookies = [handle.aio_trim(BLOCK_BYTES, offset) for offset in batch]
-        outcomes |= {wait_for_request(handle, cookie, TIMEOUT_SECONDS) for cookie in cookies}
-    assert outcomes <= {"ok", "ENOSPC"}
-    return "ENOSPC" in outcomes
+        outcomes |= {is_refused(handle, cookie) for cookie in cookies}
+    return True in outcomes
 
 
-@mark_known_bug("HANG-232")
 def test_clone_serves_reads_after_its_discards_have_filled_the_cluster(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
+    """HANG-232."""
+    cluster = start_cluster(servers=3, disks=1, disk_size="128M", partitions=16)
     handle = connect_nbd(cluster.create_and_attach_volume(GIB, "image"))
     data = OLD_BLOCK * 16
     size_bytes = int(0.9 * cluster.query_json("status")["capacity_bytes"] / 3)
@@ -59,7 +64,7 @@ def test_clone_serves_reads_after_its_discards_have_filled_the_cluster(start_clu
         cluster.run_kobalt("volume", "detach", name)
         if is_full:
             break
+    assert is_full
     handle = connect_nbd(cluster.attach_volume(name))
     for offset in range(0, size_bytes, MIB):
-        outcome = try_read(handle, offset)
-        check_symptom_absent(outcome == "ok", f"the read at offset={offset} is {outcome}")
+        assert read_range(handle, offset, BLOCK_BYTES) == OLD_BLOCK
