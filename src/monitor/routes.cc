@@ -126,7 +126,10 @@ void handle_stop(Leader& leader, proto::StopServerRequest request, Responder res
       return;
     }
     leader.get_tracker().record_release(request.server_id(), 0);
-    if (is_consumed) {
+    // The registration consumes no stop of a disk that was absent.
+    if (is_consumed && std::ranges::none_of(request.disks(), [&](const proto::DiskState& disk) {
+          return std::ranges::count(pending_record->stopped_disk_ids(), disk.disk_id()) > 0;
+        })) {
       responder.send_reply(proto::Empty());
       return;
     }
