@@ -1,11 +1,11 @@
-# STATUS-100: five wrong statuses of the management API (open)
+# STATUS-100: five wrong statuses of the management API
 
-- **Found by** an independent test of the management API, run by a model.
-- **Cases.**
-  1. Of concurrent copies of a snapshot's detach on several monitors, one can get 404. Each copy that finds no `detaching` stage assumes that no other has detached.
-  2. Deleting a clone counts as a command on its origin's volume, so a destructive request there gets 412.
-  3. Attaching a snapshot is no command on its volume, so a `DELETE` of it with an earlier sequence succeeds.
-  4. With a paused holder a snapshot gets 409, stays pending, and its repetition gets 201.
-  5. The repetition of a restore that joined an open job gets 404, because the job is looked up by the request's token.
-- **State.** No fix has been tried.
-- **Test.** `test_deletion_of_a_clone_is_no_change_of_its_origin`, an expected failure, shows the second.
+Found by an independent test of the management API, run by a model.
+
+| Case | Cause | Result | Test |
+|---|---|---|---|
+| Of concurrent copies of a snapshot's detach on several monitors, one got 404. | Each copy that found no `detaching` stage assumed that no other had detached. | The leader marks a stage that is recorded twice, and a copy that finds nothing to detach then succeeds. | `test_concurrent_copies_of_a_snapshot_detach_succeed` |
+| Deleting a clone gave 412 to a request on its origin. | Every such deletion counted as a command on the origin. | Only that of a snapshot's last clone does. That one must: a deletion of the snapshot that was refused would otherwise succeed through a late copy. The expected failure had asked for exactly that, and was replaced. | `test_only_the_last_clone_is_a_change_of_its_origin` |
+| A `DELETE` of a snapshot with a sequence from before its attach succeeded. | The manual's "attaches" meant those of the volume. | No change. An attach never prevents a snapshot's deletion (promise 25), so no refused request can succeed late. Counting it would fail requests on an image whenever a guest attaches one of its snapshots. The manual says so now. | |
+| With a paused holder a snapshot got 409, stayed pending, and its repetition got 201. | The command line's error was passed on as final. | With a key it is 503, with the same message. | `test_snapshot_that_awaits_its_holder_is_not_refused` |
+| The repetition of a restore that joined an open job got 404. | The job is looked up by the request's token. | Open. | |

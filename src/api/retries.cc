@@ -434,12 +434,13 @@ Result<bool> record_detach_start(const ApiCall& call) {
   if (call.request.idempotency_key.empty()) {
     return false;
   }
-  if (Result<bool> has_started = has_stage(call, kDetachingStage); !has_started || *has_started) {
-    return has_started;
-  }
-  if (call.arguments.contains("snapshot")) {
+  Result<bool> has_started = has_stage(call, kDetachingStage);
+  if (has_started && call.arguments.contains("snapshot")) {
     // The monitors record no attachment of a snapshot.
-    return record_stage(call, kDetachingStage).map([] { return false; });
+    return record_stage(call, kDetachingStage).map([&] { return *has_started; });
+  }
+  if (!has_started || *has_started) {
+    return has_started;
   }
   return call.session.fetch_volume(call.get_string("name"))
       .and_then([&](const proto::VolumeInfo& volume) -> Result<bool> {
@@ -450,6 +451,23 @@ Result<bool> record_detach_start(const ApiCall& call) {
         }
         return record_stage(call, kDetachingStage).map([] { return true; });
       });
+}
+
+Result<bool> has_concurrent_detach(const ApiCall& call) {
+  if (call.request.idempotency_key.empty()) {
+    return false;
+  }
+  return has_token(call, derive_repetition_token(derive_stage_token(call, kDetachingStage)));
+}
+
+Result<void> report_pending_effect(const ApiCall& call, const Result<void>& result) {
+  if (get_error_code(result) != ErrorCode::kFailedPrecondition ||
+      call.request.idempotency_key.empty()) {
+    return result;
+  }
+  return has_token(call, derive_request_token(call)).and_then([&](bool is_recorded) {
+    return is_recorded ? make_error(ErrorCode::kUnavailable, "{}", result.error().message) : result;
+  });
 }
 
 Result<HttpResponse> track_progress(

@@ -72,6 +72,12 @@ Result<proto::VolumeInfo> track_target(const ApiCall& call, VolumeWorkflow fetch
 /// Precedes a detach. Returns whether a copy of the call may be what removes the attachment, so
 /// that kNotFound means success.
 Result<bool> record_detach_start(const ApiCall& call);
+/// Returns whether a second copy of the call has passed record_detach_start.
+Result<bool> has_concurrent_detach(const ApiCall& call);
+
+/// Turns kFailedPrecondition, which is final, into kUnavailable if the leader has executed the
+/// call's command, so that its completion is only pending.
+Result<void> report_pending_effect(const ApiCall& call, const Result<void>& result);
 
 /// What earlier copies of an attach or a detach have done.
 enum class CallProgress : std::uint8_t {

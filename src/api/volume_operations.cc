@@ -371,15 +371,20 @@ Result<void> run_detach(const ApiCall& call, CallProgress progress) {
   Result<AttachmentOptions> options = build_detach_options(call, progress);
   const Result<bool> was_attached =
       options.and_then([&](const auto& /*options*/) { return record_detach_start(call); });
-  const Result<void> result =
+  Result<void> result =
       was_attached.and_then([&](bool /*value*/) { return select_detached_gateway(call); })
           .and_then([&](const std::string& gateway_name) {
             options->gateway_name = gateway_name;
             return request_detach(call, progress, *options);
           });
-  const bool is_tolerated = get_error_code(result) == ErrorCode::kNotFound &&
-                            (call.get_flag("if_exists") || was_attached.value_or(false));
-  return is_tolerated ? Result<void>() : result;
+  if (get_error_code(result) != ErrorCode::kNotFound) {
+    return result;
+  }
+  if (call.get_flag("if_exists") || was_attached.value_or(false)) {
+    return {};
+  }
+  return has_concurrent_detach(call).and_then(
+      [&](bool is_concurrent) { return is_concurrent ? Result<void>() : result; });
 }
 
 Result<HttpResponse> handle_detach(const ApiCall& call) {
@@ -397,7 +402,10 @@ Result<HttpResponse> handle_snapshot_list(const ApiCall& call) {
 Result<HttpResponse> handle_snapshot_create(const ApiCall& call) {
   const std::string name = get_target_name(call);
   return pin_targets(call, {call.get_string("name")})
-      .and_then([&] { return create_snapshots(call.session, {name}, call.get_flag("may_exist")); })
+      .and_then([&] {
+        return report_pending_effect(
+            call, create_snapshots(call.session, {name}, call.get_flag("may_exist")));
+      })
       .map(respond_with_name(name, HttpStatus::created));
 }
 

@@ -82,6 +82,10 @@ Result<proto::StateSequence> find_command(Leader& /*leader*/, ChangeDraft& draft
 
 Result<proto::Empty> record_token(Leader& /*leader*/, ChangeDraft& draft,
                                   const proto::CommandQuery& query) {
+  if ((query.request_token() & kStageTokenMask) == kStageTokenMask &&
+      draft.has_command(query.request_token())) {
+    draft.add_command(derive_repetition_token(query.request_token()));
+  }
   draft.add_command(query.request_token());
   for (const std::uint64_t token : query.detail_tokens()) {
     draft.add_command(token);

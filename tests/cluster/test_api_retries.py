@@ -588,3 +588,32 @@ def test_attach_outlasts_a_crash_of_its_gateway(cluster, api):
                 cluster.start_processes("gateway-1")
             assert connection.getresponse().status in (200, 503)
             duration_seconds = duration_seconds or time.monotonic() - start_time
+
+
+def test_snapshot_that_awaits_its_holder_is_not_refused(cluster, api):
+    """STATUS-100."""
+    cluster.create_and_attach_volume(MIB)
+    request = "POST /v1/volumes/disk/snapshots"
+    cluster.pause_processes("gateway-1")
+    assert send_with_key(api, request, snapshot="nightly") == 503
+    cluster.resume_processes("gateway-1")
+    wait_until(lambda: send_with_key(api, request, snapshot="nightly") == 201, "it completes")
+
+
+def test_concurrent_copies_of_a_snapshot_detach_succeed(start_cluster):
+    """STATUS-100."""
+    cluster = start_cluster(servers=3, monitors=3)
+    api = ApiClient(cluster)
+    cluster.create_volume("disk", MIB)
+    cluster.run_kobalt("snapshot", "create", "disk@base")
+    path = "/v1/volumes/disk/snapshots/base/detach"
+    for index in range(10):
+        cluster.attach_volume("disk@base")
+        connections = []
+        for api.url in api.settings["urls"]:
+            headers = {"Idempotency-Key": str(index)}
+            connections.append(api.start_request("POST", path, {"gateway": "gateway-1"}, headers))
+        for connection in connections:
+            with contextlib.closing(connection):
+                assert connection.getresponse().status in (200, 503)
+        assert api.send_request("POST", path, {"gateway": "gateway-1"}, headers).status == 200

@@ -76,3 +76,23 @@ def test_late_detach_spares_the_guest_of_a_later_attachment(cluster):
     for body in ({}, {"force": True}):
         assert api.run_refused("POST", "/v1/volumes/disk/detach", body, headers) == CONFLICT
     assert handle.pread(512, 0) == bytes(512)
+
+
+def test_only_the_last_clone_is_a_change_of_its_origin(start_cluster):
+    """STATUS-100."""
+    cluster = start_cluster(servers=3)
+    api = ApiClient(cluster)
+    cluster.create_volume("image", MIB)
+    cluster.run_kobalt("snapshot", "create", "image@v1")
+    for name in ("first", "last"):
+        cluster.run_kobalt("volume", "clone", "image@v1", name)
+    headers = {SEQUENCE_HEADER: api.fetch_sequence()}
+    cluster.run_kobalt("volume", "delete", "first")
+    resize = api.send_request("POST", "/v1/volumes/image/resize", {"size_bytes": 2 * MIB}, headers)
+    assert resize.status == 200
+
+    deletion = ("DELETE", "/v1/volumes/image/snapshots/v1", None)
+    headers = {SEQUENCE_HEADER: api.fetch_sequence()}
+    assert api.send_request(*deletion, headers).status == 409
+    cluster.run_kobalt("volume", "delete", "last")
+    assert api.send_request(*deletion, headers).status == 412

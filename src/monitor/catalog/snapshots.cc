@@ -498,8 +498,10 @@ void release_unused_origins(ChangeDraft& draft, proto::VolumeRecord& volume) {
       source != nullptr && source->info().clone_count() > 0) {
     add_clone_count(*source, -1);
     // A deletion of the snapshot that was refused until now must not succeed through a late copy.
-    record_command(draft, parent, 0);
-    parent.set_is_unchanged_since_acceptance(found->is_unchanged_since_acceptance());
+    if (source->info().clone_count() == 0) {
+      record_command(draft, parent, 0);
+      parent.set_is_unchanged_since_acceptance(found->is_unchanged_since_acceptance());
+    }
     draft.put_volume(parent);
   }
   volume.clear_origins();

@@ -10,6 +10,11 @@ namespace kobalt {
 /// The bits that are set in a token which records a stage of a command, and not a command.
 inline constexpr std::uint64_t kStageTokenMask = std::uint64_t{0xFF} << 56U;
 
+/// kRecordCommand also records this token if it has recorded the stage's before.
+constexpr std::uint64_t derive_repetition_token(std::uint64_t stage_token) {
+  return stage_token ^ 1U;
+}
+
 /// Returns whether a detach spares a snapshot's export or grant. See DetachExportRequest.
 constexpr bool is_later_attachment(std::uint64_t attach_sequence, std::uint64_t start_sequence) {
   return start_sequence != 0 && attach_sequence >= start_sequence;
