@@ -32,6 +32,7 @@ std::optional<proto::ArchiveOrder> ArchiveFeed::build_order(
     const proto::CommitReport& report, std::span<const std::uint64_t> disk_ids) {
   const RecentChanges& changes = source_.recent_changes;
   const proto::CommitDisk* disk = find_archive(report, disk_ids);
+  is_copying_ = false;
   const std::size_t missing_bytes =
       disk == nullptr ? 0 : changes.count_bytes_after(disk->archive_commit().sequence());
   if (missing_bytes > 0 && missing_bytes <= kMaxOrderBytes) {
@@ -59,6 +60,7 @@ std::optional<proto::ArchiveOrder> ArchiveFeed::build_order(
              change_bytes < kChangeBytesPerPart) {
     return std::nullopt;
   }
+  is_copying_ = true;
   return continue_copy();
 }
 

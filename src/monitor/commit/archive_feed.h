@@ -33,6 +33,8 @@ class ArchiveFeed {
   /// Returns nothing if an archive on one of `disk_ids`, which is not empty, is current and short.
   std::optional<proto::ArchiveOrder> build_order(const proto::CommitReport& report,
                                                  std::span<const std::uint64_t> disk_ids);
+  /// Whether the last order was a part of a copy. A copy that pauses delays no commit.
+  [[nodiscard]] bool is_copying() const { return is_copying_; }
 
  private:
   struct Copy {
@@ -54,6 +56,7 @@ class ArchiveFeed {
   const ArchiveSource& source_;
   std::optional<Copy> copy_;
   std::uint64_t last_copy_bytes_ = 0;
+  bool is_copying_ = false;
 };
 
 }  // namespace kobalt

@@ -79,5 +79,14 @@ TEST_F(ArchiveFeedTest, CopyDoesNotPauseIfTheWitnessHasNoArchive) {
   }
 }
 
+TEST_F(ArchiveFeedTest, PausedCopyDoesNotCountAsCopying) {
+  ASSERT_TRUE(receive_part());
+  EXPECT_TRUE(feed.is_copying());
+  commit_volume(1);
+  ASSERT_FALSE(receive_part());
+  ASSERT_NE(report.copy_id(), 0);
+  EXPECT_FALSE(feed.is_copying());
+}
+
 }  // namespace
 }  // namespace kobalt

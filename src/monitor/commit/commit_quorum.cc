@@ -221,8 +221,9 @@ void CommitQuorum::count_late_witnesses() {
       continue;
     }
     Voter& voter = voters_.at(server_id);
-    const bool is_late = !has_archived(server_id) && voter.report.copy_id() == 0;
-    voter.late_count = is_late ? voter.late_count + 1 : 0;
+    // A witness that stores a part of a copy is late for a good reason.
+    const bool is_copying = voter.feed && voter.feed->is_copying();
+    voter.late_count = has_archived(server_id) ? 0 : voter.late_count + (is_copying ? 0 : 1);
     if (voter.late_count == kMaxLateCount) {
       voter.late_count = 0;
       voter.demotion_end_time = loop_.get_time() + kDemotionDuration;
