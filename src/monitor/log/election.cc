@@ -8,7 +8,11 @@
 namespace kobalt {
 
 Election::Election(const KeyValueContext& context, LogFollower& follower, VacancyHandler handler)
-    : context_(context), follower_(follower), handler_(std::move(handler)), timer_(context.loop) {}
+    : context_(context),
+      follower_(follower),
+      handler_(std::move(handler)),
+      echoes_(context.options.election_timeout),
+      timer_(context.loop) {}
 
 void Election::wait_for_vacancy() {
   timer_.start(context_.get_keepalive_interval() / 2, [this] { poll_head(); });
@@ -34,6 +38,7 @@ void Election::handle_head(Result<std::string> value) {
   if (head_value_.empty() || head->term() != term_ || !is_better_connected(*head)) {
     connected_time_ = now;
   }
+  compare_echoes(*head);
   term_ = head->term();
   if (*value != head_value_) {
     head_value_ = *value;
@@ -41,6 +46,7 @@ void Election::handle_head(Result<std::string> value) {
   }
   const bool is_vacant =
       value->empty() || head->leader_token() == context_.leader_token ||
+      echoes_.is_follower_ahead() ||
       now - std::min(change_time_, connected_time_) >= context_.options.election_timeout;
   if (!is_vacant) {
     set_description(fmt::format("the leader is {}", head->leader_address()));
@@ -61,6 +67,18 @@ void Election::handle_head(Result<std::string> value) {
     }
     wait_for_vacancy();
   });
+}
+
+void Election::compare_echoes(const proto::LogHead& head) {
+  if (head_value_.empty() || head.term() != term_ ||
+      head.schema_version() == static_cast<std::uint32_t>(ClusterVersion::kVersion1)) {
+    echoes_.reset_samples();
+    return;
+  }
+  const TimePoint now = context_.loop.get_time();
+  echoes_.record_counts(
+      {context_.server_echoes.count_contacts(now), context_.gateway_echoes.count_contacts(now)},
+      {head.server_echo_count(), head.gateway_echo_count()}, now);
 }
 
 bool Election::is_better_connected(const proto::LogHead& head) const {

@@ -6,6 +6,7 @@
 
 #include "base/lifetime.h"
 #include "io/timer.h"
+#include "monitor/log/echo_comparison.h"
 #include "monitor/log/log_follower.h"
 
 namespace kobalt {
@@ -21,7 +22,7 @@ class Election {
 
   /// Runs the handler once, when the head is absent or is this process's, or when for the election
   /// timeout it has not changed or has shown that servers or gateways reach this monitor better
-  /// than the leader.
+  /// than the leader. A small advantage must last longer; see EchoComparison.
   void wait_for_vacancy();
 
   /// Keeps the reason why a term ended, for the description of the next attempt.
@@ -33,6 +34,7 @@ class Election {
  private:
   void poll_head();
   void handle_head(Result<std::string> value);
+  void compare_echoes(const proto::LogHead& head);
   [[nodiscard]] bool is_better_connected(const proto::LogHead& head) const;
   void take_over();
   void set_description(std::string description);
@@ -45,6 +47,7 @@ class Election {
   TimePoint change_time_;
   /// When the leader last had at least as many servers as this monitor.
   TimePoint connected_time_;
+  EchoComparison echoes_;
   std::string description_ = "the election has not finished";
   std::string last_failure_;
   Timer timer_;
