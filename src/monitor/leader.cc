@@ -99,7 +99,9 @@ void Leader::run_policies(ChangeDraft& draft) {
   lost_changes_.restore_lost_changes(draft, leases_);
   // It visits every retained copy, which would delay the epochs of a large change.
   if (!draft.has_edits() && tracker_.get_running_time() >= next_copy_scan_time_) {
-    next_copy_scan_time_ = tracker_.get_running_time() + tick_interval_ / 2;
+    next_copy_scan_time_ = tracker_.get_running_time() +
+                           tracker_.get_scan_interval_factor() * tick_interval_ -
+                           tick_interval_ / 2;
     record_superseding_servers(draft, tracker_);
   }
   purge_expired_volumes(draft, leases_, get_trash_time());
@@ -335,7 +337,7 @@ proto::ClusterStatus Leader::get_status(std::uint64_t check_round) {
   }
   proto::ClusterStatus status = status_.build_status(check_round);
   if (status.partitions().stalled() > 0) {
-    add_loss_advice(loss_acceptance_.preview_loss(), status);
+    add_loss_advice(loss_acceptance_.preview_loss(), tracker_, status);
   }
   expiry_checks_.add_to_status(status);
   lost_changes_.add_to_status(status);

@@ -99,8 +99,10 @@ class LoadBalancer {
     } else {
       sources_.set_priority(server, -state.get_load(-kHalfReplica));
     }
-    if (state.can_receive) {
+    if (state.can_receive && !state.is_at_strict_limit()) {
       destinations_.set_priority(server, state.get_load(kHalfReplica));
+    } else {
+      destinations_.erase_server(server);
     }
   }
 

@@ -30,6 +30,8 @@ struct PlanConstraints {
   /// The number of replicas that a server has room for. A replica that must move rather shares a
   /// rack than exceeds it, and exceeds it only if no host has room.
   absl::btree_map<ServerId, std::uint32_t> replica_limits;
+  /// Servers that get no replica beyond their limit for any reason.
+  absl::btree_set<ServerId> strictly_limited_servers;
 };
 
 }  // namespace kobalt

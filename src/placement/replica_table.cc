@@ -24,6 +24,7 @@ std::vector<ReplicaTable::Server> index_servers(
         .weight = entry.weight,
         .location = topology.get_location(server_id),
         .replica_limit = limit == nullptr ? std::numeric_limits<std::uint32_t>::max() : *limit,
+        .has_strict_limit = constraints.strictly_limited_servers.contains(server_id),
         .can_receive = entry.weight > 0 && !constraints.non_receiving_servers.contains(server_id),
         .has_blocked_replicas = has_replica_of(constraints.blocked_replicas, server_id),
         .has_vacated_replicas = has_replica_of(constraints.vacated_replicas, server_id),
@@ -126,7 +127,8 @@ bool ReplicaTable::is_vacated(const Server& server, PartitionId partition_id) co
 
 bool ReplicaTable::can_assign(PartitionId partition_id, std::size_t slot, ServerIndex server,
                               Separation separation) const {
-  return !has_conflict(rows_[partition_id], slot, server, separation) &&
+  return !servers_[server].is_at_strict_limit() &&
+         !has_conflict(rows_[partition_id], slot, server, separation) &&
          !is_vacated(servers_[server], partition_id) &&
          !(servers_[server].has_blocked_replicas &&
            constraints_.blocked_replicas.contains({servers_[server].id, partition_id}));

@@ -33,10 +33,14 @@ class ReplicaTable {
     Location location;
     std::uint32_t replica_count = 0;
     std::uint32_t replica_limit = 0;
+    bool has_strict_limit = false;
     bool can_receive = false;
     bool has_blocked_replicas = false;
     bool has_vacated_replicas = false;
 
+    [[nodiscard]] bool is_at_strict_limit() const {
+      return has_strict_limit && replica_count >= replica_limit;
+    }
     /// Returns the replicas per unit of weight after adding `extra_replicas`. Requires a weight.
     [[nodiscard]] double get_load(double extra_replicas) const {
       return (replica_count + extra_replicas) / weight;

@@ -32,7 +32,8 @@ void EventRecorder::advance_time() {
 }
 
 void EventRecorder::update_conditions() {
-  next_update_time_ = sources_.tracker.get_running_time() + kUpdateInterval;
+  next_update_time_ = sources_.tracker.get_running_time() +
+                      sources_.tracker.get_scan_interval_factor() * kUpdateInterval;
   for (proto::AuditEntry& event :
        conditions_.update_conditions(sources_.get_status(), make_cluster_author())) {
     record_event(std::move(event));

@@ -11,6 +11,7 @@
 #include "monitor/servers/abandoned_copies.h"
 #include "monitor/servers/registration.h"
 #include "monitor/servers/sites.h"
+#include "monitor/servers/split_racks.h"
 #include "placement/topology.h"
 
 namespace kobalt {
@@ -100,8 +101,9 @@ MembershipPolicy::MembershipPolicy(ServerTracker& tracker, const MonitorOptions&
 
 void MembershipPolicy::update_members(ChangeDraft& draft, bool is_salvaging) {
   adopt_reported_sites(draft, tracker_);
-  replace_lost_servers(draft);
-  evacuate_unreachable_servers(draft);
+  const ServerIdSet split_servers = assess_split_racks(draft.get_state(), tracker_);
+  replace_lost_servers(draft, split_servers);
+  evacuate_unreachable_servers(draft, split_servers);
   const ClusterState& state = draft.get_state();
   for (const auto& [server_id, entry] : state.get_map().servers) {
     const proto::ServerRecord& record = state.get_servers().at(server_id);
@@ -148,11 +150,12 @@ bool MembershipPolicy::is_settled(const ClusterState& state) const {
   });
 }
 
-void MembershipPolicy::replace_lost_servers(ChangeDraft& draft) {
+void MembershipPolicy::replace_lost_servers(ChangeDraft& draft, const ServerIdSet& split_servers) {
   const ClusterState& state = draft.get_state();
   ServerIdSet down_servers;
   ServerIdSet silent_servers;
   ServerIdSet lost_servers;
+  ServerIdSet spared_servers;
   bool is_any_overdue = false;
   for (const auto& [server_id, entry] : state.get_map().servers) {
     const proto::ServerRecord& record = state.get_servers().at(server_id);
@@ -175,13 +178,30 @@ void MembershipPolicy::replace_lost_servers(ChangeDraft& draft) {
     const Duration outage = tracker_.get_view(server_id).assessment.outage.get_total();
     const Duration delay = tracker_.get_replacement_delay(server_id);
     if (is_down && (tracker_.get_unexpected_silence(server_id) >= delay || outage >= 2 * delay)) {
-      lost_servers.insert(server_id);
+      if (split_servers.contains(server_id)) {
+        spared_servers.insert(server_id);
+      } else if (!awaits_probe(state, tracker_, server_id, options_.failure_timeout)) {
+        lost_servers.insert(server_id);
+      }
     }
   }
   const Result<void> extent = validate_failure_extent(state.get_map(), tracker_, down_servers);
   tracker_.set_mass_failure(!extent);
+  const bool can_rebuild =
+      down_servers.empty() || (extent && validate_capacity(draft, down_servers));
+  for (const ServerId server_id : down_servers) {
+    tracker_.edit_assessment(server_id).is_rebuild_refused =
+        !can_rebuild || split_servers.contains(server_id);
+  }
   if (lost_servers.empty() && (extent || !is_any_overdue)) {
-    refusal_reason_.clear();
+    set_refusal_reason(
+        spared_servers.empty()
+            ? ""
+            : fmt::format("{} servers of rack {} cannot reach the leading monitor, but other "
+                          "servers reach that "
+                          "rack, and its guests may need those copies; repair the network",
+                          spared_servers.size(),
+                          state.get_map().servers.at(*spared_servers.begin()).rack));
     return;
   }
   // Heartbeats that are only late must not hide a lasting reason from the status.
@@ -190,9 +210,7 @@ void MembershipPolicy::replace_lost_servers(ChangeDraft& draft) {
         return validate_failure_extent(state.get_map(), tracker_, silent_servers);
       });
   if (!validity) {
-    if (std::exchange(refusal_reason_, validity.error().message).empty()) {
-      spdlog::warn("no rebuild starts: {}", refusal_reason_);
-    }
+    set_refusal_reason(validity.error().message);
     return;
   }
   refusal_reason_.clear();
@@ -201,7 +219,14 @@ void MembershipPolicy::replace_lost_servers(ChangeDraft& draft) {
   }
 }
 
-void MembershipPolicy::evacuate_unreachable_servers(const ChangeDraft& draft) {
+void MembershipPolicy::set_refusal_reason(std::string reason) {
+  if (std::exchange(refusal_reason_, std::move(reason)).empty() && !refusal_reason_.empty()) {
+    spdlog::warn("no rebuild starts: {}", refusal_reason_);
+  }
+}
+
+void MembershipPolicy::evacuate_unreachable_servers(const ChangeDraft& draft,
+                                                    const ServerIdSet& split_servers) {
   const ClusterState& state = draft.get_state();
   ServerIdSet unreachable_servers;
   ServerIdSet evacuated_servers;
@@ -221,7 +246,7 @@ void MembershipPolicy::evacuate_unreachable_servers(const ChangeDraft& draft) {
   for (const ServerId server_id : unreachable_servers) {
     ServerAssessment& assessment = tracker_.edit_assessment(server_id);
     if (assessment.unreachable_time.get_total() < options_.rebuild_delay ||
-        running_count > state.get_map().servers.size() / 100 ||
+        split_servers.contains(server_id) || running_count > state.get_map().servers.size() / 100 ||
         !evacuated_servers.insert(server_id).second) {
       continue;
     }

@@ -47,8 +47,10 @@ class MembershipPolicy {
     CapacityByLabel site_capacities;
   };
 
-  void replace_lost_servers(ChangeDraft& draft);
-  void evacuate_unreachable_servers(const ChangeDraft& draft);
+  /// Both spare `split_servers`, the result of assess_split_racks.
+  void replace_lost_servers(ChangeDraft& draft, const ServerIdSet& split_servers);
+  void evacuate_unreachable_servers(const ChangeDraft& draft, const ServerIdSet& split_servers);
+  void set_refusal_reason(std::string reason);
   void replace_server(ChangeDraft& draft, ServerId server_id);
   /// Whether the server is down, and has been silent since an operator removed it.
   [[nodiscard]] bool was_dead_at_removal(const ClusterState& state, ServerId server_id) const;

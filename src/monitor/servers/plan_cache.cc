@@ -1,6 +1,7 @@
 #include "monitor/servers/plan_cache.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <cmath>
@@ -41,6 +42,19 @@ absl::btree_map<ServerId, std::uint32_t> find_limited_servers(
   return limited_servers;
 }
 
+/// Returns the servers that have a replica in `planned` which they lack in `current`.
+absl::flat_hash_set<ServerId> find_receivers(const Assignment& current, const Assignment& planned) {
+  absl::flat_hash_set<ServerId> receiver_ids;
+  for (std::size_t index = 0; index < planned.size(); ++index) {
+    for (const ServerId server_id : planned[index]) {
+      if (!current[index].empty() && !current[index].contains(server_id)) {
+        receiver_ids.insert(server_id);
+      }
+    }
+  }
+  return receiver_ids;
+}
+
 }  // namespace
 
 double compute_planned_room(const SpaceUsage& space) {
@@ -73,11 +87,30 @@ const Assignment* PlanCache::get_assignment() {
     return nullptr;
   }
   Inputs inputs = collect_inputs();
+  if (inputs_ && inputs_->servers != inputs.servers) {
+    overflows_.forget_overflows();
+  }
+  update_overflows();
+  inputs.overflow_counts = overflows_.list_counts();
   if (inputs_ == inputs && !has_limit_risen() && !is_overfull_plan_due(inputs)) {
     return &assignment_;
   }
   start_planner(std::move(inputs));
   return nullptr;
+}
+
+void PlanCache::update_overflows() {
+  for (const auto& [server_id, entry] : state_.get_map().servers) {
+    const auto retained_copy = state_.get_retained_copies().lower_bound({server_id, 0});
+    const bool has_retained_copy = retained_copy != state_.get_retained_copies().end() &&
+                                   retained_copy->first.server_id == server_id;
+    overflows_.record_sample(
+        server_id, {.time = tracker_.get_running_time(),
+                    .space = tracker_.get_usable_space(server_id),
+                    .is_overflowing = tracker_.is_out_of_space(server_id) || is_overfull(server_id),
+                    .is_settled = !has_retained_copy && !has_outdated_report(server_id) &&
+                                  tracker_.get_view(server_id).copy_states.empty()});
+  }
 }
 
 PlanCache::Inputs PlanCache::collect_inputs() const {
@@ -145,6 +178,9 @@ PlanConstraints PlanCache::build_constraints(const Inputs& inputs) const {
   PlanConstraints constraints{.non_receiving_servers = inputs.non_receiving_servers,
                               .blocked_replicas = state_.get_abandoned_copies(),
                               .replica_limits = compute_replica_limits()};
+  for (const auto& [server_id, count] : inputs.overflow_counts) {
+    constraints.strictly_limited_servers.insert(server_id);
+  }
   for (const auto& [server_id, revision] : inputs.vacating_servers) {
     const ServerView& view = tracker_.get_view(server_id);
     for (const PartitionId partition_id : select_copies_to_vacate(server_id)) {
@@ -185,7 +221,7 @@ absl::btree_map<ServerId, std::uint32_t> PlanCache::compute_replica_limits() con
   };
   for (auto& [server_id, limit] : limits) {
     const double room_bytes = compute_planned_room(tracker_.get_usable_space(server_id));
-    limit += count_replicas(room_bytes);
+    limit += count_replicas(overflows_.get_room_fraction(server_id) * room_bytes);
     // Small replicas are complete first, so the mean underestimates those still on their way. Until
     // they have arrived, only freed space raises a limit that the previous plan has reached.
     if (const std::uint32_t* planned_count = find_value(filled_servers_, server_id);
@@ -242,11 +278,17 @@ void PlanCache::start_planner(Inputs inputs) {
   for (const auto& [server_id, limit] : constraints.replica_limits) {
     planned_room_bytes_[server_id] = compute_planned_room(tracker_.get_usable_space(server_id));
   }
+  auto receiver_ids = std::make_shared<absl::flat_hash_set<ServerId>>();
   loop_.run_in_background(
-      [constraints, servers = std::move(inputs.servers), assignment] {
-        *assignment = plan_assignment(servers, *assignment, constraints).assignment;
+      [constraints, servers = std::move(inputs.servers), assignment, receiver_ids] {
+        Assignment planned = plan_assignment(servers, *assignment, constraints).assignment;
+        *receiver_ids = find_receivers(*assignment, planned);
+        *assignment = std::move(planned);
       },
-      lifetime_.guard([this, assignment, limits = constraints.replica_limits] {
+      lifetime_.guard([this, assignment, receiver_ids, limits = constraints.replica_limits] {
+        for (const ServerId server_id : *receiver_ids) {
+          overflows_.record_receiver(server_id);
+        }
         assignment_ = std::move(*assignment);
         limited_servers_ = find_limited_servers(assignment_, limits);
         auto filled_servers = limited_servers_;

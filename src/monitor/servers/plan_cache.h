@@ -5,6 +5,7 @@
 
 #include "base/lifetime.h"
 #include "io/event_loop.h"
+#include "monitor/servers/overflow_history.h"
 #include "monitor/servers/server_tracker.h"
 
 namespace kobalt {
@@ -45,12 +46,15 @@ class PlanCache {
     absl::btree_map<ServerId, std::tuple<Incarnation, std::uint64_t, bool>> vacating_servers;
     /// The used space in tenths of the capacity, on which the replica limits depend.
     std::uint64_t fill_level = 0;
+    /// See OverflowHistory.
+    absl::btree_map<ServerId, int> overflow_counts;
     std::size_t abandoned_copy_count = 0;
     std::uint64_t version = 0;
 
     friend bool operator==(const Inputs&, const Inputs&) = default;
   };
 
+  void update_overflows();
   [[nodiscard]] Inputs collect_inputs() const;
   [[nodiscard]] bool is_overfull(ServerId server_id) const;
   /// Returns the incomplete copies that the server gives up because it is overfull.
@@ -80,6 +84,7 @@ class PlanCache {
   absl::btree_map<ServerId, double> planned_room_bytes_;
   /// Those of the constraints of `assignment_`, or of the running planner.
   absl::btree_set<ReplicaKey> vacated_replicas_;
+  OverflowHistory overflows_;
   TimePoint plan_end_time_;
   bool is_planning_ = false;
   Lifetime lifetime_;

@@ -34,7 +34,8 @@ Reconfiguration::Reconfiguration(ChangeDraft& draft, const ServerTracker& tracke
       map_(state_.get_map()),
       tracker_(tracker),
       assignment_(assignment),
-      topology_(map_.servers) {
+      topology_(map_.servers),
+      edit_limit_factor_(std::max<std::size_t>(1, map_.rows.size() / kDefaultPartitionCount)) {
   for (const auto& [server_id, record] : state_.get_servers()) {
     is_lost_.resize(std::size_t{server_id} + 1);
     is_lost_[server_id] = record.is_replaced() || record.disks().empty();
@@ -170,6 +171,26 @@ void Reconfiguration::finish_move(PartitionId partition_id, bool includes_rebala
   }
 }
 
+/// Without a replica that stays, each quorum of a rebalance includes a new member. A seal then
+/// waits until that member has copied every layer of its chunk (rule R6), although the replicas
+/// could seal it at once. The move cannot commit without that replica either.
+bool Reconfiguration::does_quorum_need_unfilled_target(PartitionId partition_id) const {
+  const PartitionRow& row = map_.rows[partition_id];
+  const auto is_absent_replica = [&](ServerId server_id) {
+    const CopyState state = tracker_.get_copy_state(server_id, partition_id);
+    return row.replicas.contains(server_id) &&
+           (state == CopyState::kDown || state == CopyState::kFailed);
+  };
+  const auto is_unfilled = [&](ServerId server_id) {
+    return !row.replicas.contains(server_id) &&
+           tracker_.get_copy_state(server_id, partition_id) != CopyState::kUnreported &&
+           !tracker_.is_synchronized(server_id, partition_id);
+  };
+  return get_survivors(partition_id).size() == kReplicaCount &&
+         std::ranges::any_of(row.target, is_absent_replica) &&
+         std::ranges::any_of(row.target, is_unfilled);
+}
+
 bool Reconfiguration::is_move_obsolete(PartitionId partition_id) const {
   const PartitionRow& row = map_.rows[partition_id];
   // If the replicas cannot serve either, the target may hold the only reachable copies.
@@ -181,15 +202,12 @@ bool Reconfiguration::is_move_obsolete(PartitionId partition_id) const {
       return is_lost(server_id, partition_id);
     }
     const ServerView& view = tracker_.get_view(server_id);
-    const DiskStates& disks = view.heartbeat.disks();
-    const bool is_out_of_space =
-        std::ranges::any_of(disks, &proto::DiskState::is_full) && sum_space(disks).is_nearly_full();
     const bool is_filled = tracker_.is_synchronized(server_id, partition_id) &&
                            tracker_.get_copy_state(server_id, partition_id) == CopyState::kComplete;
     return map_.servers.at(server_id).weight == 0 ||
            view.assessment.reachability == Reachability::kUnreachable ||
            (view.missing_partitions.contains(partition_id) && view.has_absent_disk()) ||
-           (is_out_of_space && !is_filled);
+           (tracker_.is_out_of_space(server_id) && !is_filled);
   };
   // A step of a rebalance keeps replicas that leave later, and its commit would wait for them.
   const auto is_leaving_and_down = [&](ServerId server_id) {
@@ -211,6 +229,7 @@ bool Reconfiguration::is_move_obsolete(PartitionId partition_id) const {
       !is_failed_copy_awaited(tracker_, {.replicas = row.replicas}, partition_id);
   return failed_count > 1 || causes_deadlock || std::ranges::any_of(row.target, is_unusable) ||
          std::ranges::any_of(row.target, is_leaving_and_down) ||
+         does_quorum_need_unfilled_target(partition_id) ||
          !has_usable_majority(row.target, partition_id) ||
          row.target.size() < get_survivors(partition_id).size();
 }
@@ -373,10 +392,11 @@ void Reconfiguration::edit_row(PartitionId partition_id, PartitionRow row) {
   row.forced_epoch = map_.rows[partition_id].forced_epoch;
   draft_.put_row(partition_id, row);
   rebuild_edit_count_ += get_survivors(partition_id).size() < kReplicaCount ? 1 : 0;
-  is_truncated_ |= ++move_edit_count_ == kMaxMoveEdits;
+  is_truncated_ |= ++move_edit_count_ == edit_limit_factor_ * kMaxMoveEdits;
   // A commit or a drop also concerns the members that leave.
   for (const ServerId server_id : (row.is_moving() ? row : map_.rows[partition_id]).get_members()) {
-    is_truncated_ |= !is_lost_[server_id] && ++edit_counts_[server_id] == kMaxMoveEditsPerServer;
+    is_truncated_ |= !is_lost_[server_id] &&
+                     ++edit_counts_[server_id] == edit_limit_factor_ * kMaxMoveEditsPerServer;
   }
 }
 

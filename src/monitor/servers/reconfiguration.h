@@ -51,6 +51,7 @@ class Reconfiguration {
   [[nodiscard]] ServerSet get_survivors(PartitionId partition_id) const;
   [[nodiscard]] bool must_refill_in_place(PartitionId partition_id) const;
   [[nodiscard]] bool has_usable_majority(const ServerSet& servers, PartitionId partition_id) const;
+  [[nodiscard]] bool does_quorum_need_unfilled_target(PartitionId partition_id) const;
   [[nodiscard]] bool is_move_obsolete(PartitionId partition_id) const;
   [[nodiscard]] bool can_commit_move(PartitionId partition_id) const;
   [[nodiscard]] bool can_begin_rebalance(PartitionId partition_id, const ServerSet& target) const;
@@ -70,6 +71,9 @@ class Reconfiguration {
   const ServerTracker& tracker_;
   const Assignment& assignment_;
   Topology topology_;
+  /// Multiplies both limits of edits. Each epoch costs a pass over all rows, so the number of
+  /// epochs of a change must not grow with the partition count.
+  std::size_t edit_limit_factor_;
   /// All three are indexed by server id.
   std::vector<bool> is_lost_;
   std::vector<std::uint32_t> incoming_move_counts_;

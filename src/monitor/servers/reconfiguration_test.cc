@@ -382,5 +382,49 @@ TEST_F(LargeRebuildTest, EditsABoundedNumberOfEachServersRowsPerEpoch) {
   check_split(Reconfiguration::kMaxMoveEditsPerServer, 1);
 }
 
+TEST_F(ReconfigurationTest, DropsRebalanceWithUnfilledTargetWhileAStayingReplicaIsAbsent) {
+  run_epoch({1, 2, 4});
+  advance_time(5s, {1});
+  run_epoch({1, 2, 4});
+  EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 3}}));
+  run_epoch({1, 2, 5});
+  EXPECT_FALSE(get_row().is_moving()) << "the move must not begin again";
+
+  advance_time(1s);
+  run_epoch({1, 2, 5});
+  ASSERT_TRUE(get_row().is_moving());
+  report_copy(2, CopyState::kFailed);
+  run_epoch({1, 2, 5});
+  EXPECT_FALSE(get_row().is_moving());
+}
+
+TEST_F(ReconfigurationTest, KeepsRebalanceWithFilledTargetWhileAStayingReplicaIsDown) {
+  run_epoch({1, 2, 4});
+  advance_time(5s, {1});
+  report_synchronized({4});
+  run_epoch({1, 2, 4});
+  EXPECT_TRUE(get_row().is_moving());
+}
+
+TEST_F(ReconfigurationTest, EditLimitGrowsWithThePartitionCount) {
+  constexpr std::uint32_t kPartitionCount = 2 * kDefaultPartitionCount;
+  state = load_state(encode_change(build_initial_snapshot(kPartitionCount))).value();
+  add_servers(4);
+  const auto run_large_epoch = [&](const ServerSet& planned_servers) {
+    assignment.assign(kPartitionCount, planned_servers);
+    commit_edit([&](ChangeDraft& draft) {
+      Reconfiguration reconfiguration(draft, tracker, assignment);
+      reconfiguration.assign_empty_rows();
+      reconfiguration.advance_moves(true);
+    });
+  };
+  run_large_epoch({1, 2, 3});
+  add_volume();
+  replace_server(3);
+  run_large_epoch({1, 2, 4});
+  EXPECT_EQ(std::ranges::count_if(state.get_map().rows, &PartitionRow::is_moving),
+            2 * Reconfiguration::kMaxMoveEditsPerServer);
+}
+
 }  // namespace
 }  // namespace kobalt

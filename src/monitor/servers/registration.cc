@@ -295,6 +295,11 @@ Result<proto::Registration> get_registration(ChangeDraft& draft, ServerTracker& 
             !registration.may_other_machine_write()) {
           record_opener(draft.get_state(), tracker, request);
         }
+        if (is_start && !registration.is_other_machine_live() &&
+            is_valid_label(request.address())) {
+          tracker.record_refused_address(
+              request.server_id(), registration.may_other_machine_write() ? request.address() : "");
+        }
         if (registration.is_other_machine_live()) {
           tracker.edit_assessment(request.server_id()).was_duplicate_refused = true;
         } else if (request.has_known_state()) {

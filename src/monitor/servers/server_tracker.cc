@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kMaxRegistrationInterval = std::chrono::seconds(20);
 /// Longer than a server needs to take its disks back, replay their logs and register.
 constexpr Duration kTakeoverRefusalDuration = std::chrono::seconds(60);
+/// A pass over this many rows takes up to 50 ms during a rebuild.
+constexpr std::size_t kRowsPerScanInterval = 131'072;
 
 /// Replaces `stored` with the valid ids of `reported`, and returns whether it has gained one.
 bool replace_partitions(PartitionIdSet& stored,
@@ -217,6 +219,7 @@ void ServerTracker::mark_up(ServerView& view) {
   view.contact_time = running_time_;
   view.inherited_silence = view.start_deadline = {};
   view.opener_address.clear();
+  view.refused_address.clear();
 }
 
 void ServerTracker::record_registration(ServerId server_id) {
@@ -261,6 +264,12 @@ void ServerTracker::record_registered_machine_start(std::uint32_t server_id) {
 void ServerTracker::record_opener(std::uint32_t server_id, const std::string& address) {
   if (server_id < views_.size()) {
     views_[server_id].opener_address = address;
+  }
+}
+
+void ServerTracker::record_refused_address(std::uint32_t server_id, const std::string& address) {
+  if (server_id < views_.size()) {
+    views_[server_id].refused_address = address;
   }
 }
 
@@ -322,6 +331,16 @@ SpaceUsage ServerTracker::get_usable_space(ServerId server_id) const {
     space.capacity_bytes -= is_draining(record, disk.disk_id()) ? disk.capacity_bytes() : 0;
   }
   return space;
+}
+
+bool ServerTracker::is_out_of_space(ServerId server_id) const {
+  const DiskStates& disks = get_view(server_id).heartbeat.disks();
+  return std::ranges::any_of(disks, &proto::DiskState::is_full) &&
+         sum_space(disks).is_nearly_full();
+}
+
+int ServerTracker::get_scan_interval_factor() const {
+  return std::max(1, static_cast<int>(state_.get_map().rows.size() / kRowsPerScanInterval));
 }
 
 CopyState ServerTracker::get_copy_state(ServerId server_id, PartitionId partition_id) const {

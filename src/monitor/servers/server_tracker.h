@@ -56,6 +56,12 @@ struct ServerAssessment {
   Reachability reachability = Reachability::kReachable;
   /// Its partitions move elsewhere, because it has been unreachable for the rebuild delay.
   bool is_evacuated = false;
+  /// It is down or unreachable, and replacing it would put two copies into one rack.
+  bool needs_probe = false;
+  /// It has answered such a probe recently.
+  bool is_partly_reachable = false;
+  /// It is down, and a guard would refuse its replacement now.
+  bool is_rebuild_refused = false;
   /// The copies on its absent disks are not awaited any longer.
   bool are_absent_disks_lost = false;
   /// One of those disks may be intact, so the copies that no other server can take stay on it.
@@ -120,6 +126,9 @@ struct ServerView {
   /// The address and hardware id of the last process that could open the disks since the server
   /// registered.
   std::string opener_address;
+  /// The address of a process that could not open the disks, because the registered machine may
+  /// still write to them. Cleared when the server is up.
+  std::string refused_address;
   /// The last incarnation that has reported closed disks to this leader.
   Incarnation released_incarnation = 0;
   /// Another machine was allowed to take its disks over, and the registered one has not started
@@ -168,6 +177,8 @@ class ServerTracker {
   void record_start(std::uint32_t server_id);
   /// See ServerView::opener_address.
   void record_opener(std::uint32_t server_id, const std::string& address);
+  /// See ServerView::refused_address.
+  void record_refused_address(std::uint32_t server_id, const std::string& address);
   void record_registration_attempt(std::uint32_t server_id);
   void record_release(std::uint32_t server_id, Incarnation incarnation);
   void record_rollback_check(std::uint32_t server_id);
@@ -231,6 +242,11 @@ class ServerTracker {
   }
   /// Like get_space, without the capacity of draining disks.
   [[nodiscard]] SpaceUsage get_usable_space(ServerId server_id) const;
+  /// Whether the server is nearly full, and one of its disks refuses new data.
+  [[nodiscard]] bool is_out_of_space(ServerId server_id) const;
+  /// Returns the multiplier for the interval of a periodic pass over all rows, which bounds its
+  /// share of the leader's time.
+  [[nodiscard]] int get_scan_interval_factor() const;
   /// Whether the copy is on an absent disk that is not awaited any longer.
   [[nodiscard]] bool is_copy_lost(ServerId server_id, PartitionId partition_id) const {
     const ServerView& view = get_view(server_id);

@@ -89,12 +89,28 @@ void ControlPlaneProber::add_to_status(proto::ClusterStatus& status) const {
 }
 
 bool ControlPlaneProber::is_etcd_at_risk(const std::vector<std::string>& stopping_hosts) const {
-  const std::vector<std::string> down_urls = list_down(etcd_failures_);
-  const auto remaining_count = std::ranges::count_if(etcd_urls_, [&](const std::string& url) {
-    return std::ranges::count(down_urls, url) == 0 &&
-           std::ranges::count(stopping_hosts, parse_url_host_port(url).value().host) == 0;
-  });
-  return !down_urls.empty() && 2 * remaining_count <= std::ssize(etcd_urls_);
+  return does_stop_endanger_etcd(etcd_urls_, list_down(etcd_failures_), stopping_hosts);
+}
+
+bool does_stop_endanger_etcd(const std::vector<std::string>& member_urls,
+                             const std::vector<std::string>& down_urls,
+                             const std::vector<std::string>& stopping_hosts) {
+  const auto get_host = [](const std::string& url) {
+    return parse_url_host_port(url).value().host;
+  };
+  const auto loses_majority = [&](const std::vector<std::string>& hosts) {
+    const auto remaining_count = std::ranges::count_if(member_urls, [&](const std::string& url) {
+      return std::ranges::count(down_urls, url) == 0 &&
+             std::ranges::count(hosts, get_host(url)) == 0;
+    });
+    return 2 * remaining_count <= std::ssize(member_urls);
+  };
+  // A machine that has half of the members could otherwise never be stopped.
+  const bool is_unavoidable =
+      down_urls.empty() && std::ranges::any_of(stopping_hosts, [&](const std::string& host) {
+        return loses_majority({host});
+      });
+  return loses_majority(stopping_hosts) && !is_unavoidable;
 }
 
 }  // namespace kobalt

@@ -23,7 +23,7 @@ class ControlPlaneProber {
 
   void add_to_status(proto::ClusterStatus& status) const;
 
-  /// Returns whether etcd, which has lost a member, would lose its majority with these machines.
+  /// See does_stop_endanger_etcd.
   [[nodiscard]] bool is_etcd_at_risk(const std::vector<std::string>& stopping_hosts) const;
 
  private:
@@ -45,5 +45,11 @@ class ControlPlaneProber {
   Timer etcd_timer_;
   Lifetime lifetime_;
 };
+
+/// Returns whether etcd would lack a majority without `stopping_hosts`, unless all members run and
+/// one of those hosts alone has half of them.
+bool does_stop_endanger_etcd(const std::vector<std::string>& member_urls,
+                             const std::vector<std::string>& down_urls,
+                             const std::vector<std::string>& stopping_hosts);
 
 }  // namespace kobalt

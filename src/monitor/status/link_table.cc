@@ -71,6 +71,7 @@ proto::ProbeOrders LinkTable::handle_report(const proto::LinkReport& report,
   if (is_new) {
     prober.sweep_index =
         kReportsPerSweep * kMaxProbeTargetCount * ++prober_counts_[prober_id.is_gateway()];
+    prober.requested_index = prober_counts_[prober_id.is_gateway()];
     prober.credential_id = credential_id;
     links_.try_emplace(prober_id);
   } else if (prober.credential_id != credential_id) {
@@ -103,6 +104,13 @@ bool LinkTable::is_up(ServerId server_id) const {
 void LinkTable::record_sample(const ProberId& prober_id, const proto::LinkSample& sample) {
   const auto server_id = static_cast<ServerId>(sample.server_id());
   const Duration now = tracker_.get_running_time();
+  if (sample.echo_count() > 0 &&
+      absl::c_binary_search(requested_ids_[prober_id.is_gateway()], server_id)) {
+    reply_times_[server_id] = now;
+  }
+  if (!is_up(server_id)) {
+    return;
+  }
   Link& link = links_.at(prober_id)[server_id];
   if (const LinkState state = classify_sample(sample); std::exchange(link.state, state) != state) {
     link.state_time = now;
@@ -121,18 +129,28 @@ void LinkTable::record_sample(const ProberId& prober_id, const proto::LinkSample
 void LinkTable::select_targets(const ProberId& prober_id, Prober& prober,
                                proto::ProbeOrders& orders) {
   prober.target_ids.clear();
-  const auto add_target = [&](ServerId server_id, std::uint32_t echo_count, int max_count) {
-    if (orders.targets_size() >= max_count || server_id == prober_id.server_id ||
-        !is_up(server_id) || absl::c_linear_search(prober.target_ids, server_id)) {
-      return false;
-    }
+  const auto order_probe = [&](ServerId server_id, std::uint32_t echo_count) {
     prober.target_ids.push_back(server_id);
     proto::ProbeOrders::Target& target = *orders.add_targets();
     target.set_server_id(server_id);
     target.set_address(state_.get_map().servers.at(server_id).address);
     target.set_echo_count(echo_count);
+  };
+  const auto add_target = [&](ServerId server_id, std::uint32_t echo_count, int max_count) {
+    if (orders.targets_size() >= max_count || server_id == prober_id.server_id ||
+        !is_up(server_id) || absl::c_linear_search(prober.target_ids, server_id)) {
+      return false;
+    }
+    order_probe(server_id, echo_count);
     return true;
   };
+
+  if (const auto& requested_ids = requested_ids_[prober_id.is_gateway()]; !requested_ids.empty()) {
+    if (const ServerId server_id = requested_ids[prober.requested_index++ % requested_ids.size()];
+        server_id != prober_id.server_id && state_.get_map().servers.contains(server_id)) {
+      order_probe(server_id, kSweepEchoCount);
+    }
+  }
 
   // The sweep keeps one target, which shows whether the prober can reach any server.
   constexpr int kMaxSuspectCount = kMaxProbeTargetCount - 1;
@@ -168,9 +186,13 @@ void LinkTable::update_diagnosis() {
   }
   next_diagnosis_time_ = now + kDiagnosisInterval;
   up_server_ids_.clear();
+  requested_ids_ = {};
   for (const auto& [server_id, entry] : state_.get_map().servers) {
     if (tracker_.is_up(server_id)) {
       up_server_ids_.push_back(server_id);
+    }
+    if (tracker_.get_view(server_id).assessment.needs_probe) {
+      requested_ids_[tracker_.is_up(server_id)].push_back(server_id);
     }
   }
   expire_entries();
@@ -181,6 +203,9 @@ void LinkTable::update_diagnosis() {
 void LinkTable::expire_entries() {
   const Duration oldest_time = tracker_.get_running_time() - kEntryLifetime;
   absl::erase_if(verified_ids_, [this](ServerId server_id) { return !is_up(server_id); });
+  absl::erase_if(reply_times_, [&](const auto& entry) {
+    return entry.second < oldest_time || !tracker_.get_view(entry.first).assessment.needs_probe;
+  });
   absl::erase_if(probers_, [&](const auto& entry) {
     const auto& [prober_id, prober] = entry;
     const bool is_gone =

@@ -11,7 +11,7 @@ namespace kobalt {
 
 /// Chooses which servers each server and gateway probes, and collects the results. Everyone sweeps
 /// over all servers slowly, and a suspect or joining server gets several probers at once. Servers
-/// that are down are left out. Free of I/O.
+/// that are down are left out, except with ServerAssessment::needs_probe. Free of I/O.
 class LinkTable {
  public:
   /// The references outlive the table.
@@ -32,12 +32,18 @@ class LinkTable {
   /// given up yet.
   [[nodiscard]] bool awaits_verification(ServerId server_id) const;
   [[nodiscard]] Reachability get_reachability(ServerId server_id) const;
+  /// Whether a server with ServerAssessment::needs_probe has recently answered another server if it
+  /// is down, or a gateway if it is up.
+  [[nodiscard]] bool is_partly_reachable(ServerId server_id) const {
+    return reply_times_.contains(server_id);
+  }
 
  private:
   struct Prober {
     std::uint64_t credential_id = 0;
     Duration report_time{};
     std::size_t sweep_index = 0;
+    std::size_t requested_index = 0;
     absl::btree_set<ServerId> suspect_ids;
     /// The targets of its last orders.
     std::vector<ServerId> target_ids;
@@ -58,7 +64,11 @@ class LinkTable {
   std::vector<ServerId> up_server_ids_;
   /// The servers that a gateway has reached since they came up.
   absl::btree_set<ServerId> verified_ids_;
-  /// These are indexed by ProberId::is_gateway. The probes that remain to be ordered, by server.
+  /// When each server with ServerAssessment::needs_probe last answered.
+  absl::btree_map<ServerId, Duration> reply_times_;
+  /// These are indexed by ProberId::is_gateway. The servers with ServerAssessment::needs_probe.
+  std::array<std::vector<ServerId>, 2> requested_ids_;
+  /// The probes that remain to be ordered, by server.
   std::array<absl::btree_map<ServerId, int>, 2> investigations_;
   std::array<std::size_t, 2> prober_counts_{};
 };

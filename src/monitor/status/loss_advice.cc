@@ -2,7 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <string>
+#include <vector>
 
 #include "monitor/status/findings.h"
 
@@ -16,8 +18,24 @@ constexpr int kMaxGivenUpServers = 64;
 
 }  // namespace
 
-void add_loss_advice(const proto::AcceptLossReply& preview, proto::ClusterStatus& status) {
+void add_loss_advice(const proto::AcceptLossReply& preview, const ServerTracker& tracker,
+                     proto::ClusterStatus& status) {
   const auto& server_ids = preview.unreadable_server_ids();
+  std::vector<ServerId> refused_ids;
+  std::ranges::copy_if(server_ids, std::back_inserter(refused_ids), [&](ServerId server_id) {
+    return !tracker.get_view(server_id).refused_address.empty();
+  });
+  if (!refused_ids.empty()) {
+    add_finding(make_finding_with_text(
+                    "partitions_stalled", "refused servers",
+                    fmt::format("the copies on servers {} can return: those servers were refused "
+                                "on other machines; "
+                                "if their previous machines are off, repeat `kobalt cluster join` "
+                                "with `--id ID --previous-machine-is-off`",
+                                fmt::join(refused_ids, ","))),
+                status);
+    return;
+  }
   if (server_ids.empty() || server_ids.size() > kMaxGivenUpServers ||
       status.up_server_count() == 0) {
     return;

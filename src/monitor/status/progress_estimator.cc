@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/units.h"
 
@@ -9,6 +10,8 @@ namespace kobalt {
 namespace {
 
 constexpr Duration kStallTimeout = std::chrono::seconds(10);
+/// Less work shows no rate.
+constexpr double kMinDoneFraction = 0.01;
 constexpr double kMaxOverrunFactor = 2;
 /// Keeps a deadline within the range of Duration.
 constexpr double kMaxEstimateSeconds = 1e9;
@@ -18,14 +21,18 @@ constexpr double kMaxEstimateSeconds = 1e9;
 void ProgressEstimator::record_sample(const Sample& sample) {
   if (sample.busy_count == 0) {
     *this = {};
-    start_time_ = sample.time;
+    start_time_ = sample_time_ = activity_time_ = sample.time;
     return;
   }
+  const Duration previous_time = std::exchange(sample_time_, sample.time);
   const bool has_count_changed = sample.busy_count != progress_.remaining_partitions();
   if (has_count_changed) {
     estimate_deadline_.reset();
   }
   if (has_count_changed || sample.copied_bytes > 0) {
+    if (const Duration idle_time = previous_time - activity_time_; idle_time > kStallTimeout) {
+      start_time_ += idle_time;
+    }
     activity_time_ = sample.time;
   }
   const std::uint32_t added_count =
@@ -48,9 +55,10 @@ void ProgressEstimator::record_sample(const Sample& sample) {
   const std::uint32_t done_count = progress_.total_partitions() - sample.busy_count;
   double remaining_ratio = 0;
   if (const std::uint64_t timed_bytes = progress_.copied_bytes() - initial_copied_bytes_;
-      progress_.done_fraction() >= 0.01 && timed_bytes > 0) {
+      progress_.done_fraction() >= kMinDoneFraction && timed_bytes > 0) {
     remaining_ratio = static_cast<double>(remaining_bytes) / static_cast<double>(timed_bytes);
-  } else if (done_count > 0 && initial_copied_bytes_ == 0) {
+  } else if (done_count >= kMinDoneFraction * progress_.total_partitions() &&
+             initial_copied_bytes_ == 0) {
     remaining_ratio = static_cast<double>(sample.busy_count) / done_count;
   }
   const double remaining_seconds =

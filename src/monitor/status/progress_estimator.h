@@ -37,7 +37,9 @@ class ProgressEstimator {
   proto::RebuildProgress progress_;
   /// For all partitions that have become busy.
   std::uint64_t expected_bytes_ = 0;
+  /// Later than the start of the work by the duration of its stalls, which predict nothing.
   Duration start_time_{};
+  Duration sample_time_{};
   /// Copied before `start_time_`.
   std::uint64_t initial_copied_bytes_ = 0;
   /// When data was last copied, or the number of busy partitions last changed.

@@ -50,5 +50,16 @@ TEST(ProgressEstimatorTest, HasNoEstimateWhileNoPartitionFinishes) {
   }
 }
 
+TEST(ProgressEstimatorTest, StallDoesNotLengthenTheEstimate) {
+  ProgressEstimator estimator;
+  for (Duration time = 1s; time <= 600s; time += 1s) {
+    estimator.record_sample({time, 1000, kMiB, 0});
+  }
+  estimator.record_sample({601s, 999, kMiB, kMiB});
+  EXPECT_EQ(estimator.get_progress()->remaining_seconds(), 0) << "one partition shows no rate";
+  estimator.record_sample({602s, 900, kMiB, 99 * kMiB});
+  EXPECT_NEAR(estimator.get_progress()->remaining_seconds(), 27, 1);
+}
+
 }  // namespace
 }  // namespace kobalt

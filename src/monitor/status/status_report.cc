@@ -52,6 +52,7 @@ std::string describe_stall(const StatusInputs& inputs, PartitionId partition_id)
 
 std::string describe_outage(const StatusInputs& inputs, ServerId server_id) {
   const proto::ServerRecord& record = inputs.state.get_servers().at(server_id);
+  const ServerView& view = inputs.tracker.get_view(server_id);
   const Duration silence = inputs.tracker.get_unexpected_silence(server_id);
   std::string consequence = "its partitions are not being rebuilt";
   if (record.is_replaced()) {
@@ -61,11 +62,16 @@ std::string describe_outage(const StatusInputs& inputs, ServerId server_id) {
   } else if (record.is_in_maintenance()) {
     consequence = "it is in maintenance";
   } else if (const Duration delay = inputs.tracker.get_replacement_delay(server_id);
-             silence < delay) {
+             silence < delay && !view.assessment.is_rebuild_refused) {
     consequence = "its rebuild starts in " +
                   format_duration(std::chrono::ceil<std::chrono::seconds>(delay - silence));
   }
-  if (inputs.tracker.get_running_time() < inputs.tracker.get_view(server_id).start_deadline) {
+  if (!view.refused_address.empty()) {
+    consequence += fmt::format(
+        "; it was refused at {}, because its previous machine may still write to its disks; if "
+        "that is off, repeat `kobalt cluster join` with `--id {} --previous-machine-is-off`",
+        view.refused_address, server_id);
+  } else if (inputs.tracker.get_running_time() < view.start_deadline) {
     consequence += "; it has started, but has not registered yet";
   }
   return "is down; " + consequence;
@@ -188,9 +194,12 @@ void add_server_totals(const StatusInputs& inputs, proto::ClusterStatus& status)
     const proto::HeartbeatRequest& heartbeat = inputs.tracker.get_view(server_id).heartbeat;
     add_counters(*status.mutable_counters(), heartbeat.counters());
     if (inputs.tracker.is_up(server_id)) {
-      const SpaceUsage space = inputs.tracker.get_space(server_id);
+      // Disks and servers that are drained take no data.
+      const SpaceUsage space = inputs.tracker.get_usable_space(server_id);
+      const bool is_active =
+          inputs.state.get_servers().at(server_id).membership() == proto::MEMBERSHIP_ACTIVE;
       status.set_up_server_count(status.up_server_count() + 1);
-      status.set_capacity_bytes(status.capacity_bytes() + space.capacity_bytes);
+      status.set_capacity_bytes(status.capacity_bytes() + (is_active ? space.capacity_bytes : 0));
       status.set_used_bytes(status.used_bytes() + space.used_bytes);
     }
     if (inputs.state.get_partition_count(server_id) > 0 &&

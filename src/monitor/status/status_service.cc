@@ -45,6 +45,8 @@ void StatusService::advance_time() {
 void StatusService::update_reachability() {
   for (const auto& [server_id, entry] : sources_.state.get_map().servers) {
     sources_.tracker.set_reachability(server_id, links_.get_reachability(server_id));
+    sources_.tracker.edit_assessment(server_id).is_partly_reachable =
+        links_.is_partly_reachable(server_id);
   }
 }
 
@@ -85,7 +87,9 @@ void StatusService::sample_progress() {
   const ServerTracker& tracker = sources_.tracker;
   const Duration now = tracker.get_running_time();
   const Assignment* assignment =
-      now - sample_time_ < kSampleInterval ? nullptr : sources_.plans.get_assignment();
+      now - sample_time_ < tracker.get_scan_interval_factor() * kSampleInterval
+          ? nullptr
+          : sources_.plans.get_assignment();
   if (assignment == nullptr) {
     return;
   }
@@ -209,7 +213,7 @@ proto::CheckStopReply StatusService::check_stop(const ServerIdSet& server_ids,
   reply.set_stalling_partition_count(count_stalling_partitions(
       map, sources_.tracker, server_ids, find_impaired_servers(request_time)));
   std::vector<std::string> hosts;
-  for (const ServerId server_id : server_ids) {
+  for (const ServerId server_id : add_servers_in_maintenance(server_ids)) {
     if (const std::optional<HostPort> address =
             parse_host_port(map.servers.at(server_id).address)) {
       hosts.push_back(address->host);
@@ -233,7 +237,8 @@ proto::CheckStopReply StatusService::check_stop(const ServerIdSet& server_ids,
   }
   if (control_plane_.is_etcd_at_risk(hosts)) {
     reply.set_objection(
-        "an etcd member is down, and stopping these machines would stop the monitors");
+        "stopping these machines would stop the monitors, because an etcd member is down or "
+        "several would stop");
   } else if (!sources_.quorum.is_reachable(
                  [&](ServerId server_id) { return server_ids.contains(server_id); })) {
     reply.set_objection("the remaining servers would be no commit quorum");

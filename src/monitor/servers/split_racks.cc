@@ -1,0 +1,65 @@
+#include "monitor/servers/split_racks.h"
+
+#include <vector>
+
+#include "monitor/servers/plan_cache.h"
+#include "placement/topology.h"
+
+namespace kobalt {
+namespace {
+
+/// From the order of a probe to its report. The interval of the reports grows with the cluster.
+constexpr Duration kProbeDuration = std::chrono::seconds(5);
+constexpr Duration kProbeDurationPerServer = std::chrono::milliseconds(10);
+
+}  // namespace
+
+absl::btree_set<ServerId> assess_split_racks(const ClusterState& state, ServerTracker& tracker) {
+  const auto& servers = state.get_map().servers;
+  std::vector<ServerId> suspect_ids;
+  for (const auto& [server_id, entry] : servers) {
+    ServerAssessment& assessment = tracker.edit_assessment(server_id);
+    assessment.needs_probe = false;
+    if (entry.weight > 0 && !entry.rack.empty() &&
+        (tracker.get_view(server_id).liveness == Liveness::kDown ||
+         assessment.reachability == Reachability::kUnreachable)) {
+      suspect_ids.push_back(server_id);
+    }
+  }
+  if (suspect_ids.empty()) {
+    return {};
+  }
+  const Topology topology(servers);
+  const auto get_rack = [&](ServerId server_id) { return topology.get_location(server_id).rack; };
+  absl::btree_set<std::uint32_t> receiving_racks;
+  for (const auto& [server_id, entry] : servers) {
+    if (entry.weight > 0 && can_receive_replicas(tracker, server_id)) {
+      receiving_racks.insert(get_rack(server_id));
+    }
+  }
+  std::erase_if(suspect_ids, [&](ServerId server_id) {
+    return receiving_racks.size() >= kReplicaCount || receiving_racks.contains(get_rack(server_id));
+  });
+  // In a large rack, each server is probed too rarely to decide for itself.
+  absl::btree_set<std::uint32_t> split_racks;
+  for (const ServerId server_id : suspect_ids) {
+    ServerAssessment& assessment = tracker.edit_assessment(server_id);
+    assessment.needs_probe = true;
+    if (assessment.is_partly_reachable) {
+      split_racks.insert(get_rack(server_id));
+    }
+  }
+  std::erase_if(suspect_ids, [&](ServerId id) { return !split_racks.contains(get_rack(id)); });
+  return {suspect_ids.begin(), suspect_ids.end()};
+}
+
+bool awaits_probe(const ClusterState& state, const ServerTracker& tracker, ServerId server_id,
+                  Duration failure_timeout) {
+  const ServerView& view = tracker.get_view(server_id);
+  return view.assessment.needs_probe &&
+         tracker.get_running_time() - view.contact_time <
+             failure_timeout + kProbeDuration +
+                 kProbeDurationPerServer * std::ssize(state.get_map().servers);
+}
+
+}  // namespace kobalt
