@@ -1,9 +1,11 @@
-# PROMISE-79: `backup wait` ends a job's retries, and `--defer` on an origin fails its clone's job (open)
+# PROMISE-79: `backup wait` ended a job's retries, and `--defer` on an origin failed its clone's job
 
 - **Found by:** An independent test of backups, run by a model.
 - **Symptom:** During an outage of 25 s, `backup wait` takes over a queued job and fails it for good. A clone's job that waits for its origin's lock
   fails with `not_found` if the origin is deleted with `--defer`.
-- **Cause, by reading:** `admin/backup/job_runner.cc` forbids retries whenever a waiting command runs the attempt, also for a job that was queued
-  without `--wait`. `admin/backup/snapshot_uploader.cc` handles a hidden origin before it has the lock, but not afterwards.
-- **Fix:** None has been tried.
-- **Test:** `test_backup_wait_keeps_the_retries_of_a_queued_job`, an expected failure. It shows the first form.
+- **Cause:** Every command ran its attempt as the last one, and its claim ignored the delay before a repetition. The uploader handled a hidden origin
+  before it had the lock, but not afterwards.
+- **Fix:** Only the command that has submitted a job ends it. `backup wait` acts as a worker, awaits the delay, and queues the job again at Ctrl-C. A
+  clone does without the template if the origin goes at any step.
+- **Tests:** `test_backup_wait_keeps_the_repetitions_of_a_job`, `test_clone_is_stored_although_its_origin_is_deleted_during_the_wait` and
+  `BackupSchedulerTest.CommandAwaitsTheDelayOfARepetition`.

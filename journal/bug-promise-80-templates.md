@@ -1,9 +1,13 @@
-# PROMISE-80: a template becomes its origin's base, or is never freed (open)
+# PROMISE-80: a template became its origin's base, or was never freed
 
 - **Found by:** An independent test of backups, run by a model.
 - **Symptom:** After a clone's first backup, the next backup of its unchanged origin of 64 MiB uploads 64 MiB. A template stays in the target for good
   if its clone is deleted during the upload, or if a foreign file lies below its `pins/`.
-- **Cause, by reading:** `admin/backup/snapshot_uploader.cc` takes the latest usable backup as the base, not the one with the closest snapshot. It
-  also stores a template before any pin, and no cleanup releases it. `backup/backup_lifecycle.cc` takes any key for a pin.
-- **Fix:** None has been tried.
-- **Test:** `test_backup_of_a_clone_keeps_the_base_of_its_origin`, an expected failure. It shows the first form.
+- **Cause:** The base was the latest usable backup, which may be of an old snapshot: a template, or `backup create vm@old`. A template is stored
+  before its first pin, and only the deletion of a pin released it. Any key below `pins/` counted as a pin.
+- **Fix:** The base is the backup whose snapshot's id is closest, and the search ends once no snapshot is closer. A job releases the templates that it
+  has stored when it ends. A failed one also finds those of its earlier attempts by the job id in their manifests. Keys that are not `TEMPLATE_ID/ID`
+  are ignored.
+- **Remains:** If a worker dies during a template's upload and the clone is deleted too, no job knows the origin. The partial upload stays until the
+  next backup of the origin or of another clone.
+- **Tests:** `test_backup_bases.py`, and `test_cancellation_cleans_up_after_a_dead_worker`.

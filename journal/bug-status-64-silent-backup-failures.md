@@ -6,6 +6,7 @@ Found by an independent test of backups, run by a model.
 
 **Fix.** A running job whose lease has expired needs a worker too. A policy's job reports the error, which `backup status` shows, and which is the finding `backup_retention_failed`.
 
-**Not changed.** The findings about backups are notices, so health stays `ok`: no guest is affected. Each has an alert.
+**Health.** The first fix left these findings as notices, since no guest is affected, so the health was `ok` without any backup. `backup_overdue` and
+`no_backup_worker` now make it `degraded`. `backup_retention_failed` stays a notice, because backups are made. `wait --healthy` waits for none of them.
 
-**Tests.** `BackupRecordsTest.RunningJobWithAnExpiredLeaseNeedsAWorker` and `test_refused_deletions_are_reported`.
+**Tests.** `BackupRecordsTest.RunningJobWithAnExpiredLeaseNeedsAWorker`, `test_refused_deletions_are_reported`, and two checks of the health in `test_backup_jobs.py`.

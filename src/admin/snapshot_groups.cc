@@ -1,5 +1,7 @@
 #include "admin/snapshot_groups.h"
 
+#include <algorithm>
+
 #include "admin/audit_log.h"
 #include "admin/polling.h"
 #include "admin/snapshots.h"
@@ -144,15 +146,28 @@ Result<void> create_snapshots(Session& session, const std::vector<std::string>& 
   for (const std::string& name : names) {
     snapshots.push_back({name});
   }
-  return create_grouped_snapshots(session, std::move(snapshots), may_exist, "");
+  return create_grouped_snapshots(session, std::move(snapshots), may_exist)
+      .and_then([&](const std::vector<VolumeReference>& volumes) {
+        VolumeAccess access(session);
+        return wait_for_grouped_snapshots(access, volumes);
+      });
 }
 
-Result<void> create_grouped_snapshots(Session& session, std::vector<VolumeReference> snapshots,
-                                      bool may_exist, const std::string& holder_name) {
+Result<void> wait_for_grouped_snapshots(VolumeAccess& access,
+                                        const std::vector<VolumeReference>& volumes) {
+  Result<void> result;
+  for (const VolumeReference& volume : volumes) {
+    result = result.and_then([&] { return wait_for_snapshots(access, volume); });
+  }
+  return result;
+}
+
+Result<std::vector<VolumeReference>> create_grouped_snapshots(
+    Session& session, std::vector<VolumeReference> snapshots, bool may_exist) {
   const std::uint64_t group_id = session.take_request_token();
   Result<void> created = open_group(session, snapshots, group_id);
   if (!created && !(may_exist && created.error().code == ErrorCode::kAlreadyExists)) {
-    return created;
+    return forward_error(created);
   }
   Result<void> result =
       wait_for_group(session, snapshots, group_id, may_exist).and_then([&](bool is_complete) {
@@ -160,11 +175,8 @@ Result<void> create_grouped_snapshots(Session& session, std::vector<VolumeRefere
           return check_not_aborted(session, snapshots.front(), group_id);
         });
       });
-  VolumeAccess access(session, holder_name, {});
-  for (const VolumeReference& snapshot : snapshots) {
-    result = result.and_then([&] { return wait_for_snapshots(access, select_volume(snapshot)); });
-  }
-  return result;
+  std::ranges::transform(snapshots, snapshots.begin(), select_volume);
+  return result.map([&] { return std::move(snapshots); });
 }
 
 }  // namespace kobalt

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "admin/session.h"
+#include "admin/volume_access.h"
 
 namespace kobalt {
 
@@ -13,9 +13,11 @@ namespace kobalt {
 Result<void> create_snapshots(Session& session, const std::vector<std::string>& names,
                               bool may_exist);
 
-/// The same for two or more snapshots, whose volumes may be resolved already. `holder_name` is as
-/// for VolumeAccess.
-Result<void> create_grouped_snapshots(Session& session, std::vector<VolumeReference> snapshots,
-                                      bool may_exist, const std::string& holder_name);
+/// The same for two or more snapshots, whose volumes may be resolved already. It does not wait
+/// until they are ready, and returns their volumes for wait_for_grouped_snapshots.
+Result<std::vector<VolumeReference>> create_grouped_snapshots(
+    Session& session, std::vector<VolumeReference> snapshots, bool may_exist);
+Result<void> wait_for_grouped_snapshots(VolumeAccess& access,
+                                        const std::vector<VolumeReference>& volumes);
 
 }  // namespace kobalt

@@ -27,7 +27,7 @@ ClientTuning add_site(ClientTuning tuning, const Session& session) {
 VolumeAccess::VolumeAccess(Session& session) : VolumeAccess(session, "", {}) {}
 
 VolumeAccess::VolumeAccess(Session& session, const std::string& holder_name,
-                           const ClientTuning& tuning)
+                           const ClientTuning& tuning, Cancellation cancellation)
     : session_(session),
       holder_name_(holder_name.empty() ? fmt::format("kobalt command {} on {}", ::getpid(),
                                                      session.get_config().gateway_name)
@@ -35,9 +35,11 @@ VolumeAccess::VolumeAccess(Session& session, const std::string& holder_name,
       client_(session.get_rpc_context(),
               {session.get_config().monitor_addresses, holder_name_, add_site(tuning, session)}),
       progress_(session.get_front_end()),
-      cancellation_(session.get_front_end().watch_cancellation(session.get_loop(),
-                                                               [this] { handle_cancellation(); })),
       agent_timer_(session.get_loop()) {
+  if (cancellation == Cancellation::kFrontEnd) {
+    cancellation_ = session.get_front_end().watch_cancellation(
+        session.get_loop(), [this] { handle_cancellation(make_interruption_error()); });
+  }
   // A daemon on this machine updates the credential of each other role.
   if (const PeerRole role = session.get_runtime().get_credential().role;
       role == PeerRole::kAdmin || role == PeerRole::kClient) {
@@ -49,11 +51,27 @@ void VolumeAccess::start_agent() {
   agent_.emplace(session_.get_runtime(), fmt::format("{}{}", kCommandNamePrefix, ::getpid()));
 }
 
-void VolumeAccess::handle_cancellation() {
-  is_interrupted_ = true;
+void VolumeAccess::handle_cancellation(const Error& reason) {
+  interruption_ = reason;
   for (InterruptibleVolume& volume : volumes_) {
-    volume.interrupt_operations(make_interruption_error());
+    volume.interrupt_operations(reason);
   }
+}
+
+void VolumeAccess::abandon_work(const Error& reason) {
+  is_abandoned_ = true;
+  handle_cancellation(reason);
+}
+
+Result<DescribedVolume> VolumeAccess::attach_volume(const proto::AttachVolumeRequest& request) {
+  // The callback may run after this function has returned.
+  const auto attached = std::make_shared<std::optional<Result<DescribedVolume>>>();
+  client_.attach_volume(request, [attached](Result<DescribedVolume> result) {
+    attached->emplace(std::move(result));
+  });
+  session_.get_loop().run_until([&] { return attached->has_value() || is_abandoned_; });
+  return std::exchange(*attached, std::nullopt)
+      .value_or(tl::unexpected(interruption_.value_or(make_interruption_error())));
 }
 
 Transfer VolumeAccess::make_transfer() {
@@ -83,16 +101,14 @@ Result<std::uint64_t> VolumeAccess::check_last_writer(const VolumeReference& ref
 Result<void> VolumeAccess::use_attachment(const proto::AttachVolumeRequest& request,
                                           DescribedWork work) {
   LinuxEventLoop& loop = session_.get_loop();
-  auto attached = check_name_encoding(request.name()).and_then([&] {
-    return loop.wait_for_result<DescribedVolume>(
-        [&](auto callback) { client_.attach_volume(request, std::move(callback)); });
-  });
+  auto attached =
+      check_name_encoding(request.name()).and_then([&] { return attach_volume(request); });
   if (!attached) {
     return forward_error(attached);
   }
   Volume& volume = volumes_.emplace_back(loop, std::move(attached->volume));
-  if (is_interrupted_) {
-    handle_cancellation();
+  if (interruption_) {
+    volumes_.back().interrupt_operations(*interruption_);
   }
   const Result<void> result = VolumeReference{request.name(), request.volume_id()}
                                   .check_identity(attached->info)
@@ -117,7 +133,7 @@ Result<void> VolumeAccess::detach_last_volume(VolumeId volume_id) {
   LinuxEventLoop& loop = session_.get_loop();
   std::optional<Result<void>> detached;
   volumes_.back().detach_volume([&](Result<void> result) { detached = std::move(result); });
-  loop.run_until([&] { return detached || is_interrupted_; });
+  loop.run_until([&] { return detached || interruption_; });
   bool is_overdue = false;
   Timer timer(loop);
   timer.start(kCancelledDetachTimeout, [&] { is_overdue = true; });
@@ -189,10 +205,8 @@ Result<void> VolumeAccess::wait_for_holder(const VolumeReference& reference,
       wait_one_interval();
     }
   };
-  return poll_while_held().and_then([&]() -> Result<void> {
-    if (!((*volume).*is_pending)()) {
-      return {};
-    }
+  Result<void> result = poll_while_held();
+  while (result && ((*volume).*is_pending)()) {
     if (takeover == Takeover::kIfInitiallyDetached && !last_holder.empty()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{} has detached volume '{}'; its next holder will {}, and so will a "
@@ -202,15 +216,27 @@ Result<void> VolumeAccess::wait_for_holder(const VolumeReference& reference,
     auto request = session_.make_request<proto::AttachVolumeRequest>(reference);
     // No guest reads through this attachment, so the content may be that of an incomplete import.
     request.set_is_import(true);
-    return use_attachment(
+    result = use_attachment(
         request, [&](Volume& /*attached*/, const auto& /*info*/) { return poll_while_held(); });
-  });
+    const std::optional<ErrorCode> code = get_error_code(result);
+    if (takeover == Takeover::kIfInitiallyDetached || interruption_ ||
+        (code && code != ErrorCode::kInUse && code != ErrorCode::kFenced &&
+         code != ErrorCode::kConflict)) {
+      break;
+    }
+    // Another client has been first to attach the volume, or has displaced this workflow.
+    if (code || ((*volume).*is_pending)()) {
+      wait_one_interval();
+      result = poll_while_held();
+    }
+  }
+  return result;
 }
 
 Result<void> VolumeAccess::report_progress(std::string_view text) {
   progress_.set_text(text);
-  if (is_interrupted_) {
-    return tl::unexpected(make_interruption_error());
+  if (interruption_) {
+    return tl::unexpected(*interruption_);
   }
   return cancellation_.map([](const auto& /*subscription*/) {});
 }

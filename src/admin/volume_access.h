@@ -24,9 +24,13 @@ class VolumeAccess {
   /// When wait_for_holder attaches the volume. A guest that restarts is detached for a moment.
   enum class Takeover : std::uint8_t { kWheneverDetached, kIfInitiallyDetached };
 
+  /// kOwner leaves the front end's subscription to the owner, who calls abandon_work instead.
+  enum class Cancellation : std::uint8_t { kFrontEnd, kOwner };
+
   explicit VolumeAccess(Session& session);
   /// An empty `holder_name` selects that of the process.
-  VolumeAccess(Session& session, const std::string& holder_name, const ClientTuning& tuning);
+  VolumeAccess(Session& session, const std::string& holder_name, const ClientTuning& tuning,
+               Cancellation cancellation = Cancellation::kFrontEnd);
 
   [[nodiscard]] Session& get_session() const { return session_; }
   [[nodiscard]] const std::string& get_holder_name() const { return holder_name_; }
@@ -53,10 +57,15 @@ class VolumeAccess {
   /// Shows `text`, and fails if the workflow was cancelled.
   Result<void> report_progress(std::string_view text);
 
+  /// Cancels the workflow with `reason`. It also ends the wait for an attach, after which the
+  /// monitors may still have this holder.
+  void abandon_work(const Error& reason);
+
  private:
   /// Includes the command in key rotations.
   void start_agent();
-  void handle_cancellation();
+  void handle_cancellation(const Error& reason);
+  Result<DescribedVolume> attach_volume(const proto::AttachVolumeRequest& request);
   /// Detaches and destroys the last of `volumes_`.
   Result<void> detach_last_volume(VolumeId volume_id);
   /// Gives the holders, among them this workflow, a moment to act on the catalog.
@@ -68,7 +77,8 @@ class VolumeAccess {
   /// The attachments of nested calls of use_attachment.
   std::list<InterruptibleVolume> volumes_;
   ProgressScope progress_;
-  bool is_interrupted_ = false;
+  std::optional<Error> interruption_;
+  bool is_abandoned_ = false;
   Result<FrontEnd::Subscription> cancellation_;
   std::optional<MachineAgent> agent_;
   Timer agent_timer_;

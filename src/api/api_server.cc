@@ -25,6 +25,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kMinTokenQueryInterval = std::chrono::milliseconds(50);
 constexpr Duration kQueueCheckInterval = std::chrono::milliseconds(250);
+constexpr std::string_view kTargetPathPrefix = "/v1/backup-targets/";
 
 ClusterConfig make_worker_config(ClusterConfig config) {
   config.gateway_name.insert(0, kApiHolderMark);
@@ -33,6 +34,16 @@ ClusterConfig make_worker_config(ClusterConfig config) {
 
 bool is_scan(const HttpRequest& request) {
   return request.method == "GET" && !request.target.starts_with("/v1/volumes/");
+}
+
+/// Returns the target whose backups the request lists.
+std::optional<std::string> find_listed_target(const HttpRequest& request) {
+  std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
+  if (request.method != "GET" || !path.starts_with(kTargetPathPrefix)) {
+    return std::nullopt;
+  }
+  path.remove_prefix(kTargetPathPrefix.size());
+  return std::string(path.substr(0, path.find('/')));
 }
 
 HttpResponse describe_token_error(const Error& error) {
@@ -57,11 +68,12 @@ ApiServer::ApiServer(ClusterRuntime& runtime)
       listener_(std::bind_front(&ApiServer::accept_request, this)),
       workers_(make_worker_config(runtime.get_config()), kMaxRunningCount),
       scan_workers_(runtime.get_config(), kMaxRunningScanCount),
+      backup_list_workers_(runtime.get_config(), kMaxRunningCount, kMaxRunningScanCount),
       token_fetcher_(runtime.get_config(), 1),
       queue_timer_(runtime.get_loop()) {
   schedule_queue_check();
   runtime.add_observer(lifetime_.guard([this] {
-    for (SessionPool* pool : {&workers_, &scan_workers_, &token_fetcher_}) {
+    for (SessionPool* pool : {&workers_, &scan_workers_, &backup_list_workers_, &token_fetcher_}) {
       pool->set_monitor_addresses(runtime_.get_monitors().addresses);
     }
     if (const Result<void> loaded = load_certificates(); !loaded) {
@@ -118,6 +130,7 @@ void ApiServer::schedule_queue_check() {
     failed_requests_.advance_sequence(sequence_source_());
     workers_.refuse_overdue_work(kMaxQueueDelay);
     scan_workers_.refuse_overdue_work(kMaxQueueDelay);
+    backup_list_workers_.refuse_overdue_work(kMaxQueueDelay);
     schedule_queue_check();
   });
 }
@@ -173,9 +186,10 @@ void ApiServer::dispatch_request(PendingRequest pending, const Result<proto::Tok
         {ErrorCode::kPermissionDenied, fmt::format("token {} is read-only", token->name())}));
     return;
   }
-  SessionPool& pool = is_scan(pending.request) ? scan_workers_ : workers_;
-  pool.submit_work([this, pending = std::move(pending), record = *token,
-                    deadline = Clock::now() + kMaxQueueDelay](Result<Session*> session) mutable {
+  const std::optional<std::string> listed_target = find_listed_target(pending.request);
+  SessionPool& shared_pool = is_scan(pending.request) ? scan_workers_ : workers_;
+  auto work = [this, pending = std::move(pending), record = *token,
+               deadline = Clock::now() + kMaxQueueDelay](Result<Session*> session) mutable {
     if (Clock::now() > deadline) {
       session = make_error(ErrorCode::kOverloaded, "the request has waited {} for earlier ones",
                            format_duration(kMaxQueueDelay));
@@ -194,7 +208,9 @@ void ApiServer::dispatch_request(PendingRequest pending, const Result<proto::Tok
       response = make_exception_response(error);
     }
     pending.callback(std::move(response));
-  });
+  };
+  (listed_target ? backup_list_workers_ : shared_pool)
+      .submit_work(std::move(work), listed_target.value_or(""));
 }
 
 }  // namespace kobalt

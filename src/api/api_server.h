@@ -71,6 +71,8 @@ class ApiServer {
   HttpListener listener_;
   SessionPool workers_;
   SessionPool scan_workers_;
+  /// For the lists of backups, which wait for their targets. Each target is one group.
+  SessionPool backup_list_workers_;
   /// Has one thread, so that requests with invalid tokens occupy no worker and share one query.
   SessionPool token_fetcher_;
   Timer queue_timer_;

@@ -6,6 +6,8 @@
 namespace kobalt {
 namespace {
 
+constexpr Duration kAbandonedListTimeout = std::chrono::seconds(5);
+
 Result<HttpResponse> handle_target_list(const ApiCall& call) {
   return fetch_backup_settings(call.session).map([](const proto::BackupReply& settings) {
     return make_json_response(convert_to_json_array(settings.targets()));
@@ -13,7 +15,14 @@ Result<HttpResponse> handle_target_list(const ApiCall& call) {
 }
 
 Result<HttpResponse> handle_backup_list(const ApiCall& call) {
-  return list_backups(call.session, call.get_string("target"), call.get_string("volume"))
+  // A client that has only shut down its sending side looks the same, so it gets some time.
+  const auto check_client = [&, deadline = TimePoint::clock::now() + kAbandonedListTimeout] {
+    return TimePoint::clock::now() >= deadline && call.request.is_abandoned()
+               ? make_error(ErrorCode::kFailedPrecondition, "the client has closed its connection")
+               : Result<void>();
+  };
+  return list_backups(call.session, call.get_string("target"), call.get_string("volume"),
+                      /*read_error=*/nullptr, check_client)
       .map([](const std::vector<StoredBackup>& backups) {
         return make_json_response(convert_to_json_array(backups));
       });

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/units.h"
@@ -46,14 +47,14 @@ SessionPool::~SessionPool() {
   }
 }
 
-void SessionPool::submit_work(Work work) {
+void SessionPool::submit_work(Work work, std::string group_name) {
   std::unique_lock lock(mutex_);
   if (queue_.size() == kMaxQueuedCount) {
     lock.unlock();
     work(make_error(ErrorCode::kOverloaded, "{} requests are waiting already", kMaxQueuedCount));
     return;
   }
-  queue_.push_back({std::move(work), TimePoint::clock::now()});
+  queue_.push_back({std::move(work), TimePoint::clock::now(), std::move(group_name)});
   if (queue_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
     threads_.emplace_back([this](const std::stop_token& stop_token) { run_worker(stop_token); });
   }
@@ -84,29 +85,48 @@ void SessionPool::run_worker(const std::stop_token& stop_token) {
   WorkerFrontEnd front_end(stop_token);
   Result<std::unique_ptr<Session>> session;
   while (!stop_token.stop_requested()) {
-    Work work = wait_for_work(stop_token);
-    if (!work) {
+    std::optional<QueuedWork> queued = wait_for_work(stop_token);
+    if (!queued) {
       session = nullptr;
       continue;
     }
     if (!session || *session == nullptr) {
       session = open_session(front_end);
     }
-    work(session.map([](const std::unique_ptr<Session>& opened) { return opened.get(); }));
+    queued->work(session.map([](const std::unique_ptr<Session>& opened) { return opened.get(); }));
+    finish_work(queued->group_name);
   }
 }
 
-SessionPool::Work SessionPool::wait_for_work(const std::stop_token& stop_token) {
+std::optional<SessionPool::QueuedWork> SessionPool::wait_for_work(
+    const std::stop_token& stop_token) {
+  const auto find_runnable = [this] {
+    return std::ranges::find_if(queue_, [this](const QueuedWork& queued) {
+      return running_group_names_.count(queued.group_name) < max_group_thread_count_;
+    });
+  };
   std::unique_lock lock(mutex_);
   ++idle_thread_count_;
-  condition_.wait_for(lock, stop_token, kIdleTimeout, [this] { return !queue_.empty(); });
+  condition_.wait_for(lock, stop_token, kIdleTimeout,
+                      [&] { return find_runnable() != queue_.end(); });
   --idle_thread_count_;
-  if (queue_.empty() || stop_token.stop_requested()) {
-    return nullptr;
+  const auto runnable = find_runnable();
+  if (runnable == queue_.end() || stop_token.stop_requested()) {
+    return std::nullopt;
   }
-  Work work = std::move(queue_.front().work);
-  queue_.pop_front();
-  return work;
+  QueuedWork queued = std::move(*runnable);
+  queue_.erase(runnable);
+  running_group_names_.insert(queued.group_name);
+  return queued;
+}
+
+void SessionPool::finish_work(const std::string& group_name) {
+  const std::scoped_lock lock(mutex_);
+  running_group_names_.erase(running_group_names_.find(group_name));
+  // This thread may take earlier work than that which has become runnable.
+  if (!queue_.empty()) {
+    condition_.notify_one();
+  }
 }
 
 Result<std::unique_ptr<Session>> SessionPool::open_session(FrontEnd& front_end) {

@@ -1,8 +1,5 @@
 #include "backup/backup_content.h"
 
-#include <absl/cleanup/cleanup.h>
-
-#include <semaphore>
 #include <set>
 #include <utility>
 
@@ -15,13 +12,6 @@ namespace {
 
 constexpr std::size_t kFrameBytes = 1 << 20;
 constexpr std::size_t kMaxPackChangeCount = 4096;
-
-/// Bounds the memory of a process, however many jobs it runs: a pack takes twice its size.
-[[nodiscard]] auto acquire_pack_slot() {
-  static std::counting_semaphore free_slots(4 * kBackupConcurrency);
-  free_slots.acquire();
-  return absl::MakeCleanup([] { free_slots.release(); });
-}
 
 struct ChangedRange {
   /// Within one leaf, and within kFrameBytes unless `is_zero`.
@@ -103,7 +93,6 @@ class FrameAssembler {
 
 Result<UploadedPack> upload_changes(BackupSource& source, std::span<const ChangedRange> changes,
                                     PackBuilder pack) {
-  const auto slot = acquire_pack_slot();
   std::vector<ByteRange> ranges;
   std::size_t data_bytes = 0;
   for (const ChangedRange& change : changes) {
@@ -132,7 +121,7 @@ Result<UploadedPack> upload_changes(BackupSource& source, std::span<const Change
 /// `extents` are in one pack.
 Result<void> download_extents(const Repository& repository, std::span<const BackupExtent> extents,
                               const RestoreSink& sink) {
-  const auto slot = acquire_pack_slot();
+  const auto slot = repository.get_pack_slots().acquire_slot();
   std::vector<proto::FrameLocation> frames;
   std::map<std::uint32_t, std::size_t> indexes_by_offset;
   for (const BackupExtent& extent : extents) {
@@ -224,6 +213,7 @@ Result<void> upload_content(const Repository& repository, BackupSource& source,
     data_bytes = 0;
     return uploads.add_task(
         [&, selected = std::exchange(changes, {}), pack_index = index.allocate_pack_index()] {
+          const auto slot = repository.get_pack_slots().acquire_slot();
           return upload_changes(source, selected, {repository, backup.id, pack_index});
         });
   };

@@ -1,6 +1,7 @@
 #include "backup/backup_lifecycle.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
@@ -114,10 +115,47 @@ Result<void> check_objects(const Repository& repository, const StoredBackup& bac
   });
 }
 
+struct Pin {
+  BackupId template_id;
+  BackupId user_id;
+  /// A directory has such a file while it stores the pin, or if the writer was killed.
+  bool is_partial = false;
+};
+
+/// Returns nothing for an object that another program has put below kPinPrefix.
+std::optional<Pin> parse_pin(const std::string& key) {
+  const std::vector<std::string> parts = absl::StrSplit(key, '/');
+  if (parts.size() != 3) {
+    return std::nullopt;
+  }
+  const bool is_partial = key.ends_with(".partial");
+  const Result<BackupId> template_id = BackupId::parse_text(parts[1]);
+  const Result<BackupId> user_id =
+      BackupId::parse_text(is_partial ? parts[2].substr(0, parts[2].find('.')) : parts[2]);
+  return template_id && user_id ? std::optional(Pin{*template_id, *user_id, is_partial})
+                                : std::nullopt;
+}
+
+/// Returns the keys of some of the template's pins, and of all if none of those is complete.
+Result<std::vector<std::string>> list_pins(const Repository& repository, BackupId id) {
+  constexpr std::size_t kFirstPageCount = 64;
+  ObjectStore& store = repository.get_store();
+  auto keys = store.list_keys(get_pin_prefix(id), kFirstPageCount);
+  const auto is_complete = [](const std::string& key) {
+    const std::optional<Pin> pin = parse_pin(key);
+    return pin && !pin->is_partial;
+  };
+  if (keys && keys->size() >= kFirstPageCount && std::ranges::none_of(*keys, is_complete)) {
+    keys = store.list_keys(get_pin_prefix(id), ObjectStore::kAllKeys);
+  }
+  if (keys) {
+    std::erase_if(*keys, [](const std::string& key) { return !parse_pin(key); });
+  }
+  return keys;
+}
+
 Result<bool> has_pins(const Repository& repository, BackupId id) {
-  return repository.get_store().list_keys(get_pin_prefix(id), 1).map([](const auto& pins) {
-    return !pins.empty();
-  });
+  return list_pins(repository, id).map([](const auto& pins) { return !pins.empty(); });
 }
 
 /// Deletes the pin of backup `id`, and then releases the template, if `record` names one.
@@ -190,15 +228,16 @@ Result<bool> is_template_referenced(const Repository& repository, BackupId templ
   if (!listing) {
     return forward_error(listing);
   }
-  KeySet pinned_ids;
-  for (const std::string& pin : *pins) {
-    pinned_ids.insert(pin.substr(pin.rfind('/') + 1));
+  std::set<BackupId> pinned_ids;
+  for (const std::string& key : *pins) {
+    if (const std::optional<Pin> pin = parse_pin(key); pin && !pin->is_partial) {
+      pinned_ids.insert(pin->user_id);
+    }
   }
   // A backup has at most one template, and a higher sequence than that.
   std::vector<std::string> begin_keys;
   for (const auto& [id, records] : *listing) {
-    if (records.has_begin && id.sequence > template_id.sequence &&
-        !pinned_ids.contains(id.format_text())) {
+    if (records.has_begin && id.sequence > template_id.sequence && !pinned_ids.contains(id)) {
       begin_keys.push_back(get_record_key(id, Kind::kBegin));
     }
   }
@@ -273,12 +312,11 @@ Result<std::set<BackupId>> find_pinned_templates(const Repository& repository, s
   const auto select_templates = [&](const std::vector<std::string>& pin_keys) {
     std::set<BackupId> pinned_ids;
     for (const std::string& key : pin_keys) {
-      const std::string path(absl::StripPrefix(key, kPinPrefix));
-      const Result<BackupId> id = BackupId::parse_text(path.substr(0, path.find('/')));
+      const std::optional<Pin> pin = parse_pin(key);
       // The writer of a partial pin has yet to check the template's begin record.
-      if (id && !key.ends_with(".partial") &&
-          !(listing.contains(*id) && listing.at(*id).has_begin)) {
-        pinned_ids.insert(*id);
+      if (pin && !pin->is_partial &&
+          !(listing.contains(pin->template_id) && listing.at(pin->template_id).has_begin)) {
+        pinned_ids.insert(pin->template_id);
       }
     }
     return pinned_ids;
@@ -343,9 +381,8 @@ Result<bool> collect_once(const Repository& repository, std::uint64_t family) {
 /// Like has_pins, but first deletes the partial files of killed writers if there is no other pin.
 /// A writer whose partial file is deleted writes it again, and only then checks the template.
 Result<bool> has_complete_pins(const Repository& repository, BackupId id) {
-  constexpr std::size_t kMaxPartialCount = 64;
   ObjectStore& store = repository.get_store();
-  return store.list_keys(get_pin_prefix(id), kMaxPartialCount)
+  return list_pins(repository, id)
       .and_then([&](const std::vector<std::string>& keys) -> Result<bool> {
         const auto is_partial = [](const std::string& key) { return key.ends_with(".partial"); };
         if (keys.empty() || !std::ranges::all_of(keys, is_partial)) {
@@ -458,6 +495,23 @@ Result<void> release_template(const Repository& repository, BackupId id) {
         .and_then([&] { return collect_garbage(repository, id.family); })
         .map([](bool /*is_collected*/) {});
   });
+}
+
+Result<void> release_job_templates(const Repository& repository, BackupListing listing,
+                                   std::uint64_t job_id, std::uint64_t min_start_milliseconds) {
+  std::erase_if(listing, [&](const auto& entry) {
+    return get_start_unix_milliseconds(entry.first) < min_start_milliseconds;
+  });
+  std::vector<BackupId> ids;
+  Result<void> result = visit_backups(repository, listing, [&](const Result<StoredBackup>& backup) {
+    if (backup && backup->manifest.is_template() && backup->manifest.job_id() == job_id) {
+      ids.push_back(backup->id);
+    }
+  });
+  for (const BackupId id : ids) {
+    result = result.and_then([&] { return release_template(repository, id); });
+  }
+  return result;
 }
 
 Result<bool> collect_garbage(const Repository& repository, std::uint64_t family) {

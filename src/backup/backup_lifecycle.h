@@ -43,6 +43,11 @@ Result<void> abort_pending_backups(const Repository& repository, const BackupLis
 /// Unlinks a template that no backup uses, and frees its space.
 Result<void> release_template(const Repository& repository, BackupId id);
 
+/// Releases the templates of `listing` that the job has begun since `min_start_milliseconds`, a
+/// Unix time.
+Result<void> release_job_templates(const Repository& repository, BackupListing listing,
+                                   std::uint64_t job_id, std::uint64_t min_start_milliseconds);
+
 /// Deletes the objects of `family` that no backup needs, and the templates that only its deleted
 /// backups have used. Returns false, and deletes nothing, while one of its backups is pending.
 Result<bool> collect_garbage(const Repository& repository, std::uint64_t family);

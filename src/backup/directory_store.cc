@@ -157,7 +157,8 @@ class DirectoryStore final : public ObjectStore {
  public:
   explicit DirectoryStore(const ObjectStoreOptions& options)
       : root_(options.url.substr(kDirectoryScheme.size())),
-        check_cancellation_(options.check_cancellation) {}
+        check_cancellation_(options.check_cancellation),
+        record_response_(options.record_response) {}
 
   Result<void> put_object(const std::string& key, ByteSpan data) override {
     return open_parent(key, /*may_create=*/true).and_then([&](const OpenDirectory& parent) {
@@ -237,6 +238,7 @@ class DirectoryStore final : public ObjectStore {
     return check_cancellation_()
         .and_then([&] { return open_root(may_create); })
         .and_then([&](OpenDirectory root) {
+          record_response_();
           return open_descendant(std::move(root), key.parent_path(), may_create);
         });
   }
@@ -285,6 +287,7 @@ class DirectoryStore final : public ObjectStore {
 
   Path root_;
   std::function<Result<void>()> check_cancellation_;
+  std::function<void()> record_response_;
   std::optional<std::string> expected_descriptor_;
 };
 

@@ -54,6 +54,8 @@ struct ObjectStoreOptions {
   std::string credentials_path;
   /// Thread-safe. An error ends the requests.
   std::function<Result<void>()> check_cancellation = [] { return Result<void>(); };
+  /// Thread-safe. Is called for each request that the target answers.
+  std::function<void()> record_response = [] {};
   /// If set, a pack whose read fails with kUnavailable does not count as damaged.
   bool will_retry_job = false;
 };

@@ -159,7 +159,7 @@ Result<Repository> Repository::open_target(const ObjectStoreOptions& options,
                       options.url, key.error().message);
   }
   (*store)->expect_descriptor(*descriptor);
-  Repository repository(std::move(*store), *key);
+  Repository repository(std::move(*store), *key, options.endpoint + " " + options.url);
   repository.descriptor_ = *descriptor;
   // Without conditional writes, a concurrent initialization may have replaced the descriptor.
   const Result<bool> is_accepted =

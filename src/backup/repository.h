@@ -9,6 +9,7 @@
 #include "backup/backup_format.pb.h"
 #include "backup/frame_codec.h"
 #include "backup/object_store.h"
+#include "backup/pack_slots.h"
 
 namespace kobalt {
 
@@ -80,10 +81,13 @@ class Repository {
   static Result<Repository> initialize_target(const ObjectStoreOptions& options,
                                               const std::string& key_path);
 
-  Repository(std::shared_ptr<ObjectStore> store, const Secret& key)
-      : store_(std::move(store)), key_(key) {}
+  Repository(std::shared_ptr<ObjectStore> store, const Secret& key, std::string target_key = {})
+      : store_(std::move(store)),
+        key_(key),
+        pack_slots_(std::make_shared<PackSlots>(std::move(target_key))) {}
 
   [[nodiscard]] ObjectStore& get_store() const { return *store_; }
+  [[nodiscard]] PackSlots& get_pack_slots() const { return *pack_slots_; }
   [[nodiscard]] FrameCodec make_codec(std::string object_key) const {
     return {key_, std::move(object_key)};
   }
@@ -158,6 +162,7 @@ class Repository {
 
   std::shared_ptr<ObjectStore> store_;
   Secret key_;
+  std::shared_ptr<PackSlots> pack_slots_;
   std::string descriptor_;
 };
 

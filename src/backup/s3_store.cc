@@ -218,6 +218,9 @@ class S3Store final : public ObjectStore {
               .and_then([&] { return send_request(request, body_hash); })
               .and_then([&](S3Response response) { return extract_body(request, response); });
       if (get_error_code(result) != ErrorCode::kUnavailable) {
+        if (result || result.error().code == ErrorCode::kNotFound) {
+          options_.record_response();
+        }
         uploaded_bytes_ += result ? request.body.size() : 0;
         return result;
       }

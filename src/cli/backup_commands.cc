@@ -54,14 +54,16 @@ Result<void> run_job(Session& session, const GlobalOptions& global,
                                 format_job_id(job.job_id())));
     });
   }
-  return wait_for_backup_job(session, submitted->job_id()).map([&](const proto::BackupJob& job) {
-    print_outcome(global.is_json, convert_to_json(job), describe_success(job));
-  });
+  return wait_for_backup_job(session, submitted->job_id(), JobRole::kSubmitter)
+      .map([&](const proto::BackupJob& job) {
+        print_outcome(global.is_json, convert_to_json(job), describe_success(job));
+      });
 }
 
 Result<void> run_wait(Session& session, const GlobalOptions& global, const std::string& job_id) {
   return parse_job_id(job_id)
-      .and_then([&](std::uint64_t id) { return wait_for_backup_job(session, id); })
+      .and_then(
+          [&](std::uint64_t id) { return wait_for_backup_job(session, id, JobRole::kExecutor); })
       .map([&](const proto::BackupJob& job) {
         print_outcome(global.is_json, convert_to_json(job), describe_success(job));
       });
@@ -69,7 +71,7 @@ Result<void> run_wait(Session& session, const GlobalOptions& global, const std::
 
 Result<void> run_cancel(Session& session, const GlobalOptions& global, const std::string& job_id) {
   return parse_job_id(job_id)
-      .and_then([&](std::uint64_t id) { return cancel_backup_job(session, id); })
+      .and_then([&](std::uint64_t id) { return cancel_and_clean_up_job(session, id); })
       .map([&](const proto::BackupJob& job) {
         print_outcome(global.is_json, convert_to_json(job),
                       job.is_cancelled() ? "Cancelled the job." : "The job had ended already.");

@@ -2,6 +2,7 @@
 
 #include "monitor/audit/audit_query.h"
 #include "monitor/backup/backup_status.h"
+#include "monitor/backup/job_attachments.h"
 #include "monitor/catalog/snapshot_groups.h"
 #include "monitor/catalog/trash.h"
 #include "monitor/catalog/volume_record.h"
@@ -14,10 +15,11 @@ namespace kobalt {
 using Scope = RequestRouter::Scope;
 
 void add_trash_routes(RequestRouter& router) {
-  router.route_update(kTrashVolume, Scope::kRecords,
-                      [](Leader& leader, ChangeDraft& draft, const auto& request) {
-                        return trash_volume(draft, request, leader.get_trash_time());
-                      });
+  router.route_update(
+      kTrashVolume, Scope::kRecords, [](Leader& leader, ChangeDraft& draft, const auto& request) {
+        displace_backup_job(draft, leader.get_leases(), request.name(), request.volume_id());
+        return trash_volume(draft, request, leader.get_trash_time());
+      });
   router.route_update(kRestoreVolume, Scope::kRecords,
                       [](Leader&, ChangeDraft& draft, const auto& request) {
                         return restore_volume(draft, request);

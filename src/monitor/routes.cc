@@ -7,6 +7,7 @@
 #include "base/mutation.h"
 #include "monitor/attach_fence.h"
 #include "monitor/audit/server_commands.h"
+#include "monitor/backup/job_attachments.h"
 #include "monitor/catalog/attachments.h"
 #include "monitor/catalog/catalog.h"
 #include "monitor/catalog/imports.h"
@@ -221,6 +222,7 @@ void handle_attach(Leader& leader, proto::AttachVolumeRequest request, Responder
   RequestRouter::submit_request(
       leader, is_lookup ? Scope::kQuery : Scope::kRecords, std::move(request), std::move(responder),
       [](Leader& self, ChangeDraft& draft, const auto& queued) {
+        displace_backup_job(draft, self.get_leases(), queued);
         return check_fence_possible(self, draft, queued).and_then([&] {
           return attach_volume(draft, self.get_leases(), queued, self.get_time());
         });
@@ -460,10 +462,11 @@ void add_volume_routes(RequestRouter& router) {
   router.route_usage_query(kListVolumes, [](Leader& leader, ChangeDraft&, const auto& request) {
     return Result<proto::ListVolumesReply>(list_volumes(leader.get_state(), request));
   });
-  router.route_update(kDeleteVolume, Scope::kRecords,
-                      [](Leader& leader, ChangeDraft& draft, const auto& request) {
-                        return delete_volume(draft, leader.get_leases(), request);
-                      });
+  router.route_update(
+      kDeleteVolume, Scope::kRecords, [](Leader& leader, ChangeDraft& draft, const auto& request) {
+        displace_backup_job(draft, leader.get_leases(), request.name(), request.volume_id());
+        return delete_volume(draft, leader.get_leases(), request);
+      });
   router.route_request(kAttachVolume, handle_attach);
   router.route_update(kDetachVolume, Scope::kRecords,
                       [](Leader& leader, ChangeDraft& draft, const auto& request) {
@@ -476,7 +479,12 @@ void add_volume_routes(RequestRouter& router) {
 void add_snapshot_routes(RequestRouter& router) {
   route_record_update(router, kCreateSnapshot, create_snapshot);
   route_record_update(router, kDeleteSnapshot, delete_snapshot);
-  route_record_update(router, kRollBackVolume, roll_back_volume);
+  router.route_update(kRollBackVolume, Scope::kRecords,
+                      [](Leader& leader, ChangeDraft& draft, const auto& request) {
+                        displace_backup_job(draft, leader.get_leases(), request.name(),
+                                            request.volume_id());
+                        return roll_back_volume(draft, request);
+                      });
   route_record_update(router, kCloneSnapshot, create_clone);
   route_record_update(router, kBeginImport, begin_import);
   route_record_update(router, kCommitImport, commit_import);
@@ -490,6 +498,8 @@ void add_snapshot_routes(RequestRouter& router) {
 void add_sharing_routes(RequestRouter& router) {
   router.route_update(kJoinVolume, Scope::kRecords,
                       [](Leader& leader, ChangeDraft& draft, const proto::SharingRequest& request) {
+                        displace_backup_job(draft, leader.get_leases(), request.name(),
+                                            request.volume_id());
                         return check_join_fenced(leader, draft, request).and_then([&] {
                           return join_volume(draft, request);
                         });

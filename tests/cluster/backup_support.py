@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import signal
+import subprocess
 
 import pytest
 from dev_cluster import run_command, wait_until
@@ -128,6 +129,16 @@ def get_json_error(cluster, *arguments):
 def list_open_jobs(cluster):
     jobs = cluster.query_json("backup", "status")["jobs"]
     return [job for job in jobs if job["state"] != "failed"]
+
+
+@contextlib.contextmanager
+def start_backup_command(cluster, *arguments):
+    """Yields the process of `kobalt backup`, and kills it afterwards."""
+    with cluster.start_kobalt("backup", *arguments, stdout=subprocess.DEVNULL) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
 
 
 def flip_bit(path, offset_bytes=100):

@@ -114,3 +114,21 @@ class MemoryS3(http.server.ThreadingHTTPServer):
             yield lambda: bool(keys)
         finally:
             release.set()
+
+    @contextlib.contextmanager
+    def delay_requests(self, method, key_prefix=""):
+        """Delays every matching request until the context ends. Yields the list of their keys."""
+        keys, release = [], threading.Event()
+        previous = self.intercept_request
+
+        def intercept(request_method, key, query):
+            if request_method == method and key.startswith(key_prefix) and not release.is_set():
+                keys.append(key)
+                release.wait()
+            return previous(request_method, key, query)
+
+        self.intercept_request = intercept
+        try:
+            yield keys
+        finally:
+            release.set()

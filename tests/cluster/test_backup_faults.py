@@ -3,7 +3,6 @@
 import contextlib
 import shutil
 import signal
-import subprocess
 
 import pytest
 from backup_support import (
@@ -14,6 +13,7 @@ from backup_support import (
     get_json_error,
     list_open_jobs,
     mount_tmpfs,
+    start_backup_command,
 )
 from dev_cluster import BLOCK_BYTES, MIB, TIMEOUT_SECONDS, wait_until
 from test_backups import ModelVolume
@@ -27,14 +27,8 @@ def target(start_cluster, tmp_path):
     return BackupTarget(start_cluster(**SMALL_CLUSTER), tmp_path)
 
 
-@contextlib.contextmanager
 def start_backup(cluster, *names):
-    command = ["backup", "create", *names, "--to", TARGET, "--wait"]
-    with cluster.start_kobalt(*command, stdout=subprocess.DEVNULL) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
+    return start_backup_command(cluster, "create", *names, "--to", TARGET, "--wait")
 
 
 def get_begin_path(target, backup_id):
@@ -210,7 +204,10 @@ def test_repeated_group_lists_one_point_in_time(target):
     with start_half_of_a_group(target) as (root, _):
         (job,) = list_open_jobs(cluster)
     root.write_random(0, BLOCK_BYTES)
-    # It deletes the snapshots of the interrupted job.
+    for name in ("root", "data"):
+        snapshot = cluster.query_json("snapshot", "list", name)[-1]
+        assert snapshot["name"].endswith(job["job_id"])
+        cluster.run_kobalt("snapshot", "delete", f"{name}@{snapshot['name'].split('@')[-1]}")
     target.create_backup("root", "data")
     job = cluster.query_json("backup", "wait", job["job_id"])
 

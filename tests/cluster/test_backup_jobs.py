@@ -40,6 +40,7 @@ def test_queued_job_outlasts_a_restart_of_the_cluster(target):
     assert cluster.query_json("backup", "cancel", cancelled_id)["state"] == "failed"
     assert get_json_error(cluster, "backup", "target", "remove", TARGET)["code"] == "in_use"
     wait_until(lambda: "no_backup_worker" in list_finding_kinds(cluster), "status has a finding")
+    assert cluster.get_status()["health"] == "degraded"
     wait_until(
         lambda: cluster.query_json("log", "--action", "finding.no_backup_worker"),
         "the log has the finding",
@@ -108,6 +109,7 @@ def test_policy_keeps_recent_backups_and_reports_a_broken_target(target):
     wait_until(has_deleted_two_of_each, "the policy deletes old backups")
     moved_path = target.key_path.rename(target.key_path.with_suffix(".moved"))
     wait_until(lambda: "backup_overdue" in list_finding_kinds(cluster), "status has a finding")
+    assert cluster.get_status()["health"] == "degraded"
 
     def list_overdue_volumes():
         return [v for v in cluster.query_json("backup", "status")["volumes"] if v["is_overdue"]]

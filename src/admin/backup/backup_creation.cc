@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <ranges>
+#include <set>
 
 #include "admin/backup/backup_expiry.h"
 #include "admin/backup/snapshot_uploader.h"
@@ -16,6 +17,9 @@
 
 namespace kobalt {
 namespace {
+
+/// How far a worker's clock may be behind the leader's, if a cleanup is to find its templates.
+constexpr std::uint64_t kMaxClockOffsetMilliseconds = 3'600'000;
 
 VolumeReference get_reference(const proto::BackupJobVolume& volume) {
   return {volume.name(), volume.volume_id()};
@@ -50,7 +54,9 @@ Result<void> take_snapshot(BackupAttempt& attempt) {
   });
 }
 
-Result<void> take_snapshot_group(Session& session, const proto::BackupJob& job) {
+Result<void> take_snapshot_group(BackupAttempt& attempt) {
+  Session& session = attempt.get_session();
+  const proto::BackupJob& job = attempt.get_job();
   std::vector<VolumeReference> snapshots;
   for (const proto::BackupJobVolume& member : job.volumes()) {
     // A leader of release 0.3.0 selects the volumes by their present names.
@@ -61,8 +67,12 @@ Result<void> take_snapshot_group(Session& session, const proto::BackupJob& job) 
     snapshots.push_back(
         VolumeReference::from_volume(*volume).select_snapshot(get_own_snapshot_name(job)));
   }
-  return create_grouped_snapshots(session, std::move(snapshots), /*may_exist=*/true,
-                                  get_snapshot_holder(job));
+  return create_grouped_snapshots(session, std::move(snapshots), /*may_exist=*/true)
+      .and_then([&](const std::vector<VolumeReference>& volumes) {
+        return attempt.use_access(get_snapshot_holder(job), [&](VolumeAccess& access) {
+          return wait_for_grouped_snapshots(access, volumes);
+        });
+      });
 }
 
 Result<void> take_snapshots(BackupAttempt& attempt) {
@@ -73,8 +83,7 @@ Result<void> take_snapshots(BackupAttempt& attempt) {
         [&] { return detach_earlier_job(attempt.get_session(), get_reference(member)); });
   }
   return result.and_then([&] {
-    return job.volumes_size() == 1 ? take_snapshot(attempt)
-                                   : take_snapshot_group(attempt.get_session(), job);
+    return job.volumes_size() == 1 ? take_snapshot(attempt) : take_snapshot_group(attempt);
   });
 }
 
@@ -155,7 +164,7 @@ Result<void> unlink_job_backups(const Repository& repository, const proto::Backu
   return result;
 }
 
-/// Leaves only the backups of `outcome` listed under the id of a job with several volumes.
+/// Leaves only the backups of `outcome` listed under the job's id.
 Result<void> unlink_group_backups(BackupAttempt& attempt, const Repository& repository,
                                   const proto::BackupJobOutcome& outcome) {
   const proto::BackupJob& job = attempt.get_job();
@@ -174,6 +183,43 @@ Result<void> unlink_group_backups(BackupAttempt& attempt, const Repository& repo
   });
 }
 
+/// Releases the templates of this attempt that no backup has come to use.
+void release_templates(BackupAttempt& attempt, const Repository& repository) {
+  for (const BackupId id : attempt.get_template_ids()) {
+    std::ignore = attempt.run_blocking([&] { return release_template(repository, id); });
+  }
+}
+
+/// Releases the unused templates of earlier attempts, and locks the origins in whose families those
+/// may have left pending ones.
+void release_earlier_templates(BackupAttempt& attempt, const Repository& repository) {
+  const proto::BackupJob& job = attempt.get_job();
+  Session& session = attempt.get_session();
+  std::set<std::optional<std::uint64_t>> families;
+  for (const proto::BackupJobVolume& member : job.volumes()) {
+    const Result<proto::VolumeInfo> volume = session.fetch_volume(get_reference(member));
+    // The origins of a deleted volume are unknown, so the whole target is searched.
+    if (!volume) {
+      families = {std::nullopt};
+      break;
+    }
+    for (const proto::Origin& origin : volume->origins()) {
+      families.insert(
+          repository.derive_family(session.get_config().cluster_id, origin.volume_id()));
+      std::ignore = attempt.lock_origin(origin.volume_id());
+    }
+  }
+  const std::uint64_t min_start_time =
+      job.submit_time() - std::min(job.submit_time(), kMaxClockOffsetMilliseconds);
+  for (const std::optional<std::uint64_t>& family : families) {
+    std::ignore = attempt.run_blocking([&] {
+      return repository.list_records(family).and_then([&](BackupListing listing) {
+        return release_job_templates(repository, std::move(listing), job.job_id(), min_start_time);
+      });
+    });
+  }
+}
+
 }  // namespace
 
 Result<void> run_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome& outcome) {
@@ -184,11 +230,19 @@ Result<void> run_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome
     result = take_snapshots(attempt);
   }
   for (const proto::BackupJobVolume& member : job.volumes()) {
-    result = result.and_then([&] {
+    const auto store_member = [&] {
       return attempt.use_access("", [&](VolumeAccess& access) {
         return back_up_volume(attempt, access, *repository, member, outcome);
       });
+    };
+    // The leader lets a clone's job store a template beside a job of several volumes.
+    result = result.and_then([&] {
+      return job.volumes_size() == 1 ? store_member()
+                                     : attempt.use_origin_lock(member.volume_id(), store_member);
     });
+  }
+  if (result) {
+    release_templates(attempt, *repository);
   }
   // An earlier attempt may have stored snapshots that another job has deleted since.
   if (result && job.volumes_size() > 1 && job.attempt() > 1) {
@@ -200,6 +254,7 @@ Result<void> run_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome
 }
 
 void clean_up_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome& outcome) {
+  const bool is_cancelled = !attempt.check_cancellation();
   if (!attempt.begin_cleanup()) {
     return;
   }
@@ -210,21 +265,30 @@ void clean_up_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome& o
     std::ignore = delete_backup_snapshots(session, get_reference(job.volumes(index)),
                                           get_own_snapshot_name(job));
   }
-  if (attempt.get_data_bytes() == 0 && job.attempt() == 1 && outcome.backups().empty()) {
+  if (attempt.get_data_bytes() == 0 && job.attempt() == 1 && outcome.backups().empty() &&
+      attempt.get_template_ids().empty() && !(is_cancelled && attempt.has_target_responded())) {
     return;
   }
   const Result<Repository> repository = attempt.open_repository();
   if (!repository) {
     return;
   }
-  if (job.volumes_size() > 1 && unlink_group_backups(attempt, *repository, {})) {
+  // A policy's job may have deleted older backups in favor of its own.
+  if ((job.volumes_size() > 1 || (is_cancelled && job.policy_name().empty())) &&
+      unlink_group_backups(attempt, *repository, {})) {
     outcome.clear_backups();
   }
-  std::vector<VolumeId> volume_ids;
+  std::set<VolumeId> volume_ids;
   for (const proto::BackupJobVolume& member : job.volumes()) {
-    volume_ids.push_back(member.volume_id());
+    if (job.volumes_size() == 1 || attempt.lock_origin(member.volume_id())) {
+      volume_ids.insert(member.volume_id());
+    }
   }
-  std::ranges::copy(attempt.get_locked_origin_ids(), std::back_inserter(volume_ids));
+  release_templates(attempt, *repository);
+  if (job.attempt() > 1) {
+    release_earlier_templates(attempt, *repository);
+  }
+  volume_ids.insert(attempt.get_locked_origin_ids().begin(), attempt.get_locked_origin_ids().end());
   for (const VolumeId volume_id : volume_ids) {
     const std::uint64_t family =
         repository->derive_family(session.get_config().cluster_id, volume_id);

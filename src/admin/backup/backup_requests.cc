@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "admin/backup/target_access.h"
 #include "admin/snapshots.h"
 #include "admin/volumes.h"
 #include "backup/backup_lifecycle.h"
@@ -36,6 +37,16 @@ Result<proto::BackupJob> get_only_job(const proto::BackupReply& reply) {
     return make_error(ErrorCode::kNotFound, "the job has ended, and its record has expired");
   }
   return reply.jobs(0);
+}
+
+/// Returns whether the snapshot's job waits for another attempt, which needs it.
+Result<bool> has_open_job(Session& session, const std::string& snapshot_name) {
+  const Result<proto::BackupJob> job =
+      parse_job_id(snapshot_name.substr(snapshot_name.rfind('-') + 1))
+          .and_then([&](std::uint64_t job_id) { return fetch_backup_job(session, job_id); });
+  return get_error_code(job) == ErrorCode::kNotFound
+             ? false
+             : job.map([](const proto::BackupJob& found) { return !is_finished(found); });
 }
 
 }  // namespace
@@ -101,6 +112,7 @@ Result<proto::BackupTarget> add_backup_target(Session& session, proto::BackupTar
   command.set_is_trial(true);
   return check_encodings({target.name(), target.url(), target.endpoint(), target.region(),
                           target.key_path(), target.credentials_path()})
+      .and_then([&] { return check_new_directory(target); })
       .and_then([&] { return session.call_monitor(kChangeBackups, command); })
       .and_then([&](const proto::BackupReply& /*reply*/) {
         return Repository::initialize_target(make_store_options(target), target.key_path());
@@ -171,22 +183,28 @@ Result<void> delete_backup_snapshots(Session& session, const VolumeReference& vo
         break;
       }
       if (result && snapshot.name().starts_with(prefix) && snapshot.clone_count() == 0) {
-        result = delete_snapshot(session,
-                                 volume.select_snapshot(snapshot.name(), snapshot.snapshot_id()));
+        const Result<bool> is_needed =
+            kept_name.empty() ? false : has_open_job(session, snapshot.name());
+        result = is_needed.value_or(true)
+                     ? is_needed.map(kIgnoreReply)
+                     : delete_snapshot(session, volume.select_snapshot(snapshot.name(),
+                                                                       snapshot.snapshot_id()));
       }
     }
     return result;
   });
 }
 
-Result<std::vector<StoredBackup>> list_backups(Session& session, const std::string& target_name,
-                                               const std::string& volume_name,
-                                               std::optional<Error>* read_error) {
+Result<std::vector<StoredBackup>> list_backups(
+    Session& session, const std::string& target_name, const std::string& volume_name,
+    std::optional<Error>* read_error, const std::function<Result<void>()>& check_cancellation) {
   const Result<Repository> repository =
       fetch_backup_settings(session)
           .and_then([&](const auto& settings) { return find_backup_target(settings, target_name); })
-          .and_then([](const proto::BackupTarget& target) {
-            return Repository::open_target(make_store_options(target), target.key_path());
+          .and_then([&](const proto::BackupTarget& target) {
+            ObjectStoreOptions options = make_store_options(target);
+            options.check_cancellation = check_cancellation;
+            return Repository::open_target(options, target.key_path());
           });
   std::vector<StoredBackup> backups;
   const auto add_backup = [&](Result<StoredBackup> backup) {

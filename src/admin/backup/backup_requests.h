@@ -34,16 +34,19 @@ Result<void> remove_backup_policy(Session& session, const std::string& name);
 /// Begins the names of the snapshots that the jobs of one target take.
 std::string get_backup_snapshot_prefix(const std::string& target_name);
 /// Deletes the volume's snapshots whose names begin with `prefix`, and that precede `kept_name`.
+/// With `kept_name`, it also keeps those of unfinished jobs.
 Result<void> delete_backup_snapshots(Session& session, const VolumeReference& volume,
                                      const std::string& prefix, const std::string& kept_name = {});
 
 /// Returns the backups from the oldest to the latest. Reads the target from this machine. A
 /// nonempty `volume_name` selects those of volumes that had this name. It omits, with a warning,
 /// those that are known to be damaged. With `read_error`, it stores there the failure to read a few
-/// manifests, and returns the other backups.
-Result<std::vector<StoredBackup>> list_backups(Session& session, const std::string& target_name,
-                                               const std::string& volume_name,
-                                               std::optional<Error>* read_error = nullptr);
+/// manifests, and returns the other backups. `check_cancellation` is as in ObjectStoreOptions.
+Result<std::vector<StoredBackup>> list_backups(
+    Session& session, const std::string& target_name, const std::string& volume_name,
+    std::optional<Error>* read_error = nullptr,
+    const std::function<Result<void>()>& check_cancellation =
+        ObjectStoreOptions().check_cancellation);
 
 struct BackupJobOptions {
   proto::BackupJobKind kind = proto::BACKUP_JOB_CREATE;

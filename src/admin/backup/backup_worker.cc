@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <set>
 #include <thread>
 
 #include "admin/backup/job_runner.h"
+#include "admin/backup/target_access.h"
 #include "io/daemon.h"
 #include "protocol/messages/machine_methods.h"
 #include "security/machine_agent.h"
@@ -30,14 +33,15 @@ class LoggingFrontEnd final : public FrontEnd {
 class BackupWorker {
  public:
   BackupWorker(Session& session, std::string config_path, std::uint32_t max_job_count)
-      : session_(session), config_path_(std::move(config_path)), free_count_(max_job_count) {}
+      : session_(session), config_path_(std::move(config_path)), max_job_count_(max_job_count) {}
 
   [[noreturn]] void run_jobs() {
     Timer timer(session_.get_loop());
     while (true) {
       is_claim_due_ = false;
-      const Result<proto::BackupReply> claim = claim_backup_jobs(session_, free_count_);
+      const Result<proto::BackupReply> claim = claim_backup_jobs(session_, make_claim());
       if (claim) {
+        targets_.update_targets(claim->targets());
         for (const proto::BackupJob& job : claim->jobs()) {
           start_job(job, find_backup_target(*claim, job.target_name()));
         }
@@ -50,13 +54,31 @@ class BackupWorker {
   }
 
  private:
+  /// Each target has an equal share of the jobs, which it gets even while a silent one has them
+  /// all.
+  [[nodiscard]] proto::BackupClaim make_claim() const {
+    const auto get_free_count = [](std::size_t limit, std::size_t used_count) {
+      return static_cast<std::uint32_t>(limit - std::min(limit, used_count));
+    };
+    proto::BackupClaim claim;
+    claim.set_max_count(get_free_count(max_job_count_, running_target_names_.size()));
+    auto& offers = *claim.mutable_offers()->mutable_targets();
+    const auto access_by_name = targets_.list_access();
+    for (const auto& [name, access] : access_by_name) {
+      const std::size_t share = std::max<std::size_t>(max_job_count_ / access_by_name.size(), 1);
+      offers[name].set_access(access);
+      offers[name].set_reserved_count(get_free_count(share, running_target_names_.count(name)));
+    }
+    return claim;
+  }
+
   void start_job(const proto::BackupJob& job, const Result<proto::BackupTarget>& target) {
-    --free_count_;
+    const auto entry = running_target_names_.insert(job.target_name());
     // The worker is never destroyed.
-    std::thread([this, job, target] {
+    std::thread([this, job, target, entry] {
       log_outcome(job, target.and_then([&](const auto& found) { return run_job(job, found); }));
-      session_.get_loop().post_task([this] {
-        ++free_count_;
+      session_.get_loop().post_task([this, entry] {
+        running_target_names_.erase(entry);
         is_claim_due_ = true;
       });
     }).detach();
@@ -66,7 +88,7 @@ class BackupWorker {
     return Session::open_session(session_.get_front_end(), config_path_, {PeerRole::kAdmin})
         .and_then([&](const std::unique_ptr<Session>& session) {
           session->set_user_name("backup job " + format_job_id(job.job_id()));
-          return run_backup_job(*session, job, target, /*may_retry=*/true);
+          return run_backup_job(*session, job, target, JobRole::kExecutor);
         });
   }
 
@@ -83,7 +105,10 @@ class BackupWorker {
 
   Session& session_;
   std::string config_path_;
-  std::uint32_t free_count_;
+  std::uint32_t max_job_count_;
+  /// One for each running job.
+  std::multiset<std::string> running_target_names_;
+  TargetAccessTable targets_;
   bool is_claim_due_ = false;
 };
 

@@ -5,6 +5,7 @@
 
 #include "admin/backup/backup_creation.h"
 #include "admin/backup/snapshot_uploader.h"
+#include "admin/backup/target_access.h"
 #include "admin/backup/volume_streams.h"
 #include "backup/backup_assessment.h"
 #include "backup/backup_bridge.h"
@@ -101,6 +102,21 @@ Result<void> run_restore(BackupAttempt& attempt) {
   });
 }
 
+/// Deletes the hold that an earlier attempt may have left. The leader deletes the volume.
+void clean_up_restore(BackupAttempt& attempt) {
+  const proto::BackupJob& job = attempt.get_job();
+  std::ignore = attempt.begin_cleanup()
+                    .and_then([&] { return attempt.open_repository(); })
+                    .and_then([&](const Repository& repository) {
+                      return BackupId::parse_text(job.backup_id()).and_then([&](BackupId id) {
+                        return attempt.run_blocking([&] {
+                          return repository.get_store().delete_object(
+                              get_hold_key(id, job.job_id(), job.submit_time()));
+                        });
+                      });
+                    });
+}
+
 Result<void> verify_backup(BackupAttempt& attempt, const Repository& repository) {
   const std::string& id = attempt.get_job().backup_id();
   const auto count_data = [&](std::span<const RestoredRange> ranges) {
@@ -184,6 +200,13 @@ Result<void> run_deletion(BackupAttempt& attempt, const Repository& repository) 
 }
 
 Result<void> run_attempt(BackupAttempt& attempt, proto::BackupJobOutcome& outcome) {
+  if (Result<void> active = attempt.check_cancellation(); !active) {
+    return active;
+  }
+  if (attempt.get_job().attempt() > kMaxBackupAttemptCount) {
+    return make_error(ErrorCode::kUnavailable, "the workers of {} attempts have stopped",
+                      kMaxBackupAttemptCount);
+  }
   const proto::BackupJobKind kind = attempt.get_job().kind();
   if (kind == proto::BACKUP_JOB_CREATE) {
     return run_backup_creation(attempt, outcome);
@@ -203,23 +226,75 @@ Result<void> run_attempt(BackupAttempt& attempt, proto::BackupJobOutcome& outcom
   });
 }
 
-Result<proto::BackupJob> advance_job(Session& session, std::uint64_t job_id) {
-  const Result<proto::BackupReply> claim = claim_backup_jobs(session, 1, job_id);
-  if (!claim || claim->jobs().empty()) {
-    return claim.and_then([&](const auto& /*reply*/) { return fetch_backup_job(session, job_id); });
-  }
-  const proto::BackupJob& job = claim->jobs(0);
-  return find_backup_target(*claim, job.target_name()).and_then([&](const auto& target) {
-    return run_backup_job(session, job, target, /*may_retry=*/false);
+/// Returns the claim with which a command asks for the job.
+Result<proto::BackupClaim> make_command_claim(Session& session, std::uint64_t job_id) {
+  proto::BackupClaim claim;
+  claim.set_max_count(1);
+  claim.set_job_id(job_id);
+  return fetch_backup_job(session, job_id).and_then([&](const proto::BackupJob& job) {
+    return fetch_backup_settings(session).map([&](const proto::BackupReply& settings) {
+      // Only the target of a finished job can have been removed.
+      if (const auto target = find_backup_target(settings, job.target_name())) {
+        (*claim.mutable_offers()->mutable_targets())[job.target_name()].set_access(
+            check_target_access(*target));
+      }
+      return claim;
+    });
   });
+}
+
+Result<proto::BackupJob> advance_job(Session& session, const proto::BackupClaim& claim,
+                                     JobRole role, const std::atomic<int>& interruption_count = 0) {
+  return claim_backup_jobs(session, claim).and_then([&](const proto::BackupReply& reply) {
+    if (reply.jobs().empty()) {
+      return fetch_backup_job(session, claim.job_id());
+    }
+    const proto::BackupJob& job = reply.jobs(0);
+    return find_backup_target(reply, job.target_name()).and_then([&](const auto& target) {
+      return run_backup_job(session, job, target, role, interruption_count);
+    });
+  });
+}
+
+std::string describe_wait(const proto::BackupJob& job) {
+  if (job.state() == proto::BACKUP_JOB_RUNNING) {
+    return "is running on " + job.worker_name();
+  }
+  if (const std::optional<Error> error = get_job_error(job)) {
+    return "will be repeated after: " + error->message;
+  }
+  return "waits for another job of the same volume, or for a worker with the target's files";
+}
+
+/// Returns when the job has ended, or the user has interrupted the wait.
+Result<proto::BackupJob> follow_job(Session& session, const proto::BackupClaim& claim,
+                                    JobRole role) {
+  std::atomic<int> interruption_count = 0;
+  const Result<FrontEnd::Subscription> subscription =
+      session.get_front_end().watch_cancellation(session.get_loop(), [&] { ++interruption_count; });
+  ProgressScope progress(session.get_front_end());
+  Result<proto::BackupJob> job = subscription.and_then([&](const auto& /*active*/) {
+    return advance_job(session, claim, role, interruption_count);
+  });
+  while (job && !is_finished(*job) && interruption_count == 0) {
+    progress.set_text(fmt::format("Job {} {}", format_job_id(claim.job_id()), describe_wait(*job)));
+    session.run_loop_for(kPollInterval);
+    if (interruption_count == 0) {
+      job = advance_job(session, claim, role, interruption_count);
+    }
+  }
+  return job;
 }
 
 }  // namespace
 
 Result<proto::BackupJob> run_backup_job(Session& session, const proto::BackupJob& job,
-                                        const proto::BackupTarget& target, bool may_retry) {
-  const bool will_retry = may_retry && job.attempt() <= kMaxRetryCount && job.policy_name().empty();
-  BackupAttempt attempt(session, job, target, will_retry);
+                                        const proto::BackupTarget& target, JobRole role,
+                                        const std::atomic<int>& interruption_count) {
+  const bool may_requeue =
+      role == JobRole::kExecutor && job.policy_name().empty() && !job.is_cancelled();
+  const bool will_retry = may_requeue && job.attempt() <= kMaxRetryCount;
+  BackupAttempt attempt(session, job, target, will_retry, interruption_count);
   proto::BackupJobOutcome outcome;
   const Result<void> result = run_attempt(attempt, outcome);
   outcome.set_data_bytes(attempt.get_data_bytes());
@@ -228,14 +303,17 @@ Result<proto::BackupJob> run_backup_job(Session& session, const proto::BackupJob
     outcome.set_error_code(static_cast<std::uint32_t>(result.error().code));
     outcome.set_error_message(
         replace_invalid_utf8(result.error().message.substr(0, kMaxErrorBytes)));
-    const bool should_retry = will_retry && is_retryable(result.error());
+    const bool should_retry =
+        (will_retry && is_retryable(result.error())) || (may_requeue && interruption_count > 0);
     command.mutable_report_job()->set_should_retry(should_retry);
     if (!should_retry && job.kind() == proto::BACKUP_JOB_CREATE) {
       clean_up_backup_creation(attempt, outcome);
+    } else if (!should_retry && job.kind() == proto::BACKUP_JOB_RESTORE && job.attempt() > 1) {
+      clean_up_restore(attempt);
     }
   }
   *command.mutable_report_job()->mutable_outcome() = outcome;
-  // Beside an outcome, `expiry` has the damaged backups, which the leader removes from the status.
+  // The leader removes the damaged backups from the status.
   for (const BackupId id : attempt.get_damaged_ids()) {
     command.mutable_report_job()->mutable_expiry()->add_backup_ids(id.format_text());
   }
@@ -247,16 +325,18 @@ Result<proto::BackupJob> run_backup_job(Session& session, const proto::BackupJob
   return reply.map([](const proto::BackupReply& reported) { return reported.jobs(0); });
 }
 
-Result<proto::BackupJob> wait_for_backup_job(Session& session, std::uint64_t job_id) {
-  ProgressScope progress(session.get_front_end());
-  Result<proto::BackupJob> job = advance_job(session, job_id);
-  while (job && !is_finished(*job)) {
-    progress.set_text(fmt::format("Job {} {}", format_job_id(job_id),
-                                  job->state() == proto::BACKUP_JOB_RUNNING
-                                      ? "is running on " + job->worker_name()
-                                      : "waits for another job of the same volume"));
-    session.run_loop_for(kPollInterval);
-    job = advance_job(session, job_id);
+Result<proto::BackupJob> wait_for_backup_job(Session& session, std::uint64_t job_id, JobRole role) {
+  Result<proto::BackupJob> job =
+      make_command_claim(session, job_id).and_then([&](const auto& claim) {
+        return follow_job(session, claim, role);
+      });
+  if (job && !is_finished(*job) && role == JobRole::kSubmitter) {
+    job = cancel_and_clean_up_job(session, job_id);
+  }
+  if (job && !is_finished(*job)) {
+    return make_error(ErrorCode::kFailedPrecondition, "interrupted; job {} {}",
+                      format_job_id(job_id),
+                      job->is_cancelled() ? "was cancelled" : "continues on a worker");
   }
   if (!job) {
     return make_error(job.error().code, "{}; job {} may continue on a worker", job.error().message,
@@ -268,14 +348,24 @@ Result<proto::BackupJob> wait_for_backup_job(Session& session, std::uint64_t job
   return job;
 }
 
-Result<proto::BackupReply> claim_backup_jobs(Session& session, std::uint32_t max_count,
-                                             std::uint64_t job_id) {
+Result<proto::BackupJob> cancel_and_clean_up_job(Session& session, std::uint64_t job_id) {
+  Result<proto::BackupJob> job = cancel_backup_job(session, job_id);
+  if (!job || is_finished(*job)) {
+    return job;
+  }
+  const Result<proto::BackupJob> cleaned =
+      make_command_claim(session, job_id).and_then([&](const proto::BackupClaim& claim) {
+        return advance_job(session, claim, JobRole::kExecutor);
+      });
+  // The cancellation is stored, so a worker cleans up otherwise. A policy's job leaves no record.
+  return cleaned ? cleaned : job;
+}
+
+Result<proto::BackupReply> claim_backup_jobs(Session& session, proto::BackupClaim claim) {
+  claim.set_worker_name(fmt::format("{} {} on {}", claim.job_id() == 0 ? "worker" : "command",
+                                    ::getpid(), get_host_name()));
   proto::BackupCommand command;
-  proto::BackupClaim& claim = *command.mutable_claim_jobs();
-  claim.set_worker_name(
-      fmt::format("{} {} on {}", job_id == 0 ? "worker" : "command", ::getpid(), get_host_name()));
-  claim.set_max_count(max_count);
-  claim.set_job_id(job_id);
+  *command.mutable_claim_jobs() = std::move(claim);
   return send_backup_command(session, command);
 }
 

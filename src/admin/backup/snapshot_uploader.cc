@@ -30,6 +30,29 @@ bool includes_layers(const proto::VolumeInfo& whole, const proto::VolumeInfo& pa
   return remaining.empty();
 }
 
+/// A volume's snapshots have ascending ids, so a close one is likely to differ in few blocks.
+std::uint32_t get_distance(const proto::SnapshotInfo& left, const proto::SnapshotInfo& right) {
+  return std::max(left.snapshot_id(), right.snapshot_id()) -
+         std::min(left.snapshot_id(), right.snapshot_id());
+}
+
+/// Returns whether an earlier backup than that of `base` can be of a snapshot that is closer to
+/// `snapshot`. That happens if `base` is an old snapshot, stored as a template or by its name.
+bool may_have_closer_base(const proto::SnapshotList& snapshots, const proto::SnapshotInfo& snapshot,
+                          const proto::SnapshotInfo& base) {
+  const auto is_job_snapshot = [](const proto::SnapshotInfo& info) {
+    return info.name().starts_with(kBackupSnapshotPrefix);
+  };
+  // Between the snapshots of two jobs, only those of the same target can have such a backup.
+  const std::string prefix = is_job_snapshot(base) && is_job_snapshot(snapshot)
+                                 ? base.name().substr(0, base.name().rfind('-'))
+                                 : "";
+  return std::ranges::any_of(snapshots.snapshots(), [&](const proto::SnapshotInfo& other) {
+    return other.name().starts_with(prefix) && other.snapshot_id() != snapshot.snapshot_id() &&
+           get_distance(other, snapshot) < get_distance(base, snapshot);
+  });
+}
+
 }  // namespace
 
 bool is_altered(const StoredBackup& backup) {
@@ -106,13 +129,17 @@ Result<void> SnapshotUploader::select_base(UploadPlan& plan, const proto::Snapsh
     return {};
   }
   for (auto entry = listing->rbegin(); entry != listing->rend() && !plan.result; ++entry) {
-    if (!entry->second.is_complete() || (plan.base && !plan.is_template)) {
+    if (plan.base_snapshot && !plan.is_template &&
+        !may_have_closer_base(snapshots, plan.snapshot, *plan.base_snapshot)) {
+      break;
+    }
+    if (!entry->second.is_complete()) {
       continue;
     }
     Result<void> result = consider_base(plan, snapshots, entry->first, entry->second);
     if (const auto code = get_error_code(result);
         code && code != ErrorCode::kNotFound && code != ErrorCode::kCorrupted) {
-      return result;
+      return plan.base && !plan.is_template ? Result<void>() : result;
     }
   }
   return {};
@@ -143,8 +170,7 @@ Result<void> SnapshotUploader::consider_base(UploadPlan& plan, const proto::Snap
     plan.result = *backup;
     return {};
   }
-  if (job.is_full() || manifest.size_bytes() > plan.snapshot.size_bytes() ||
-      (plan.base && !is_same)) {
+  if (job.is_full() || manifest.size_bytes() > plan.snapshot.size_bytes()) {
     return {};
   }
   const auto find_base_snapshot = [&](const std::string& fingerprint) {
@@ -158,7 +184,9 @@ Result<void> SnapshotUploader::consider_base(UploadPlan& plan, const proto::Snap
     bridge = read_bridge(repository_, id);
     snapshot = bridge ? find_base_snapshot(bridge->snapshot_fingerprint()) : nullptr;
   }
-  if (snapshot == nullptr) {
+  if (snapshot == nullptr ||
+      (plan.base_snapshot && get_distance(*snapshot, plan.snapshot) >=
+                                 get_distance(*plan.base_snapshot, plan.snapshot))) {
     return bridge.map(kIgnoreReply);
   }
   if (!lost_ranges) {
@@ -250,21 +278,34 @@ Result<std::uint64_t> SnapshotUploader::get_snapshot_unix_seconds(const UploadPl
 Result<std::optional<StoredBackup>> SnapshotUploader::obtain_template(const proto::Origin& origin) {
   const VolumeReference volume{origin.name().substr(0, origin.name().find('@')), origin.volume_id(),
                                decode_layer_set(origin.layers()).get_top() + 1};
+  const auto is_unusable = [](const Result<UploadPlan>& plan) {
+    return plan ? plan->snapshot.is_altered() : plan.error().code == ErrorCode::kNotFound;
+  };
   Result<UploadPlan> plan = plan_upload(volume, "");
-  if (get_error_code(plan) == ErrorCode::kNotFound || (plan && plan->snapshot.is_altered())) {
+  if (is_unusable(plan)) {
     return std::nullopt;
   }
   if (!plan || plan->result) {
     return plan.map([](const UploadPlan& found) { return found.result; });
   }
   std::optional<StoredBackup> stored;
-  const auto store_template = [&] {
-    return plan_upload(volume, "").and_then([&](const UploadPlan& locked) {
+  const auto store_template = [&]() -> Result<void> {
+    // The origin may have been hidden or trashed during the wait for its lock, or before the
+    // attach.
+    plan = plan_upload(volume, "");
+    if (is_unusable(plan)) {
+      return {};
+    }
+    const Result<void> executed = plan.and_then([&](const UploadPlan& locked) {
       return execute_plan(locked).map([&](StoredBackup backup) {
-        template_bytes_ += locked.result ? 0 : backup.manifest.uploaded_bytes();
+        if (!locked.result) {
+          template_bytes_ += backup.manifest.uploaded_bytes();
+          attempt_.get_template_ids().push_back(backup.id);
+        }
         stored = std::move(backup);
       });
     });
+    return get_error_code(executed) == ErrorCode::kNotFound ? Result<void>() : executed;
   };
   return attempt_.use_origin_lock(origin.volume_id(), store_template).map([&] { return stored; });
 }
@@ -298,11 +339,24 @@ Result<void> SnapshotUploader::upload_changes(UploadPlan& plan, Volume& content,
     request.set_since_snapshot_id(plan.base_snapshot->snapshot_id());
     request.set_allows_divergence(true);
   }
-  return access_.use_attachment(request, [&](Volume& changes, const proto::VolumeInfo& changed) {
-    // A discard that only the base has says nothing about the snapshot.
-    return upload_extents(&changes,
-                          includes_layers(info, changed) ? Discards::kZero : Discards::kUnknown);
-  });
+  bool is_readable = true;
+  Result<void> result =
+      access_.use_attachment(request, [&](Volume& changes, const proto::VolumeInfo& changed) {
+        // Each of two branches may have as many ranges of layers as a server accepts in all.
+        is_readable =
+            decode_layer_set(changed.layers()).get_ranges().size() <= LayerSet::kMaxRangeCount;
+        // A discard that only the base has says nothing about the snapshot.
+        const Discards discards =
+            includes_layers(info, changed) ? Discards::kZero : Discards::kUnknown;
+        return is_readable ? upload_extents(&changes, discards) : Result<void>();
+      });
+  if (!result || is_readable) {
+    return result;
+  }
+  plan.base.reset();
+  plan.base_snapshot.reset();
+  plan.bridge.Clear();
+  return upload_changes(plan, content, info);
 }
 
 Result<void> SnapshotUploader::upload_source(UploadPlan& plan, BackupSource& source) {

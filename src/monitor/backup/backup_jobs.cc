@@ -4,6 +4,7 @@
 #include <array>
 #include <set>
 
+#include "monitor/backup/job_attachments.h"
 #include "monitor/catalog/catalog.h"
 #include "monitor/catalog/snapshots.h"
 #include "monitor/catalog/volume_deletion.h"
@@ -167,6 +168,9 @@ Result<proto::BackupJob> queue_backup_job(ChangeDraft& draft, const proto::Backu
 
 proto::BackupJob finish_backup_job(ChangeDraft& draft, LeaseTable& volume_leases,
                                    proto::BackupJob job, std::uint64_t now) {
+  if (job.outcome().error_code() != 0) {
+    detach_job_volumes(draft, volume_leases, job);
+  }
   if (job.kind() == proto::BACKUP_JOB_RESTORE) {
     finish_restore(draft, volume_leases, job);
   }

@@ -3,14 +3,18 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
 
+#include "base/content_hash.h"
 #include "monitor/backup/backup_jobs.h"
 #include "monitor/catalog/volume_record.h"
+#include "protocol/messages/access_methods.h"
 
 namespace kobalt {
 namespace {
 
-constexpr std::uint32_t kMaxAttemptCount = 20;
+/// These follow kMaxBackupAttemptCount.
+constexpr std::uint32_t kMaxCleanupAttemptCount = 3;
 /// Multiplied by the number of attempts.
 constexpr std::uint64_t kRetryDelayMilliseconds = 2000;
 constexpr std::uint64_t kSubmitterPriorityMilliseconds = 5000;
@@ -29,15 +33,34 @@ bool is_due(const proto::VolumeRecord& volume, const proto::BackupPolicy& policy
            now - state->error_time() >= std::min(interval, kPolicyRetryDelayMilliseconds)));
 }
 
-bool is_full(const proto::BackupReply& reply, const proto::BackupClaim& claim) {
-  return std::cmp_greater_equal(reply.jobs_size(), claim.max_count());
+/// Records that the submission with `request_token` has joined the job.
+std::uint64_t derive_join_token(std::uint64_t request_token, std::uint64_t job_id) {
+  const std::array ids{request_token, job_id};
+  return compute_content_hash(std::as_bytes(std::span(ids))) | kStageTokenMask;
+}
+
+/// Returns the job that an earlier copy of `command` has queued or joined, or null.
+const proto::BackupJob* find_submitted_job(const ChangeDraft& draft,
+                                           const proto::BackupCommand& command) {
+  const std::vector<const proto::BackupJob*> jobs = read_backup_catalog(draft).jobs;
+  const auto found = std::ranges::find_if(jobs, [&](const proto::BackupJob* job) {
+    return job->job_id() == command.submit_job().job_id() ||
+           draft.has_command(derive_join_token(command.request_token(), job->job_id()));
+  });
+  return found == jobs.end() ? nullptr : *found;
+}
+
+/// Returns whether an attempt may have left something in the target, or a snapshot.
+bool needs_cleanup(const proto::BackupJob& job) {
+  return job.attempt() > 0 &&
+         (job.kind() == proto::BACKUP_JOB_CREATE || job.kind() == proto::BACKUP_JOB_RESTORE);
 }
 
 }  // namespace
 
 BackupScheduler::BackupScheduler(EventLoop& loop, const MonitorOptions& options,
                                  const ClusterState& state, LeaseTable& volume_leases)
-    : loop_(loop), options_(options), volume_leases_(volume_leases), start_time_(loop.get_time()) {
+    : loop_(loop), options_(options), volume_leases_(volume_leases), workers_(loop) {
   for (const auto& [key, record] : state.get_backup_records()) {
     if (record.job().state() == proto::BACKUP_JOB_RUNNING) {
       grant_lease(record.job());
@@ -54,7 +77,7 @@ Result<proto::BackupReply> BackupScheduler::apply_command(ChangeDraft& draft,
         draft.add_command(command.request_token());
       });
     }
-    if (const auto job = load_backup_job(draft, command.submit_job().job_id())) {
+    if (const proto::BackupJob* job = find_submitted_job(draft, command)) {
       *reply.add_jobs() = *job;
     }
     return Result<void>();
@@ -89,7 +112,12 @@ Result<void> BackupScheduler::apply_once(ChangeDraft& draft, const proto::Backup
                   command.will_claim() ? now + kSubmitterPriorityMilliseconds : 0);
             });
           })
-          .map(add_job);
+          .map([&](const proto::BackupJob& job) {
+            add_job(job);
+            if (job.job_id() != command.submit_job().job_id()) {
+              draft.add_command(derive_join_token(command.request_token(), job.job_id()));
+            }
+          });
     case proto::BackupCommand::kCancelJob:
       return cancel_job(draft, command.cancel_job()).map(add_job);
     case proto::BackupCommand::kClaimJobs:
@@ -109,17 +137,13 @@ Result<void> BackupScheduler::apply_once(ChangeDraft& draft, const proto::Backup
   return make_error(ErrorCode::kInvalidArgument, "the backup command is empty or unknown");
 }
 
-void BackupScheduler::claim_jobs(ChangeDraft& draft, const proto::BackupClaim& claim,
+void BackupScheduler::claim_jobs(ChangeDraft& draft, proto::BackupClaim claim,
                                  proto::BackupReply& reply) {
-  const std::uint64_t now = options_.read_unix_milliseconds();
   const bool is_worker = claim.job_id() == 0;
   if (is_worker) {
-    std::erase_if(worker_contact_times_, [&](const auto& entry) {
-      return loop_.get_time() - entry.second > kBackupLeaseTimeout;
-    });
-    worker_contact_times_[claim.worker_name()] = loop_.get_time();
+    workers_.record_claim(claim);
   }
-  BackupCatalog catalog = read_backup_catalog(draft);
+  const BackupCatalog catalog = read_backup_catalog(draft);
   for (const proto::BackupTarget* target : catalog.targets) {
     *reply.add_targets() = *target;
   }
@@ -128,42 +152,78 @@ void BackupScheduler::claim_jobs(ChangeDraft& draft, const proto::BackupClaim& c
   for (const proto::BackupPolicy* policy : catalog.policies) {
     policies.push_back(*policy);
   }
-  std::ranges::sort(catalog.jobs, {}, &proto::BackupJob::submit_time);
-  std::vector<std::uint64_t> job_ids;
-  for (const proto::BackupJob* job : catalog.jobs) {
-    if (!is_finished(*job) && !has_valid_lease(job->job_id()) &&
-        (is_worker ? job->due_time() <= now : job->job_id() == claim.job_id())) {
-      job_ids.push_back(job->job_id());
-    }
-  }
-  for (auto job_id = job_ids.begin(); job_id != job_ids.end() && !is_full(reply, claim); ++job_id) {
-    proto::BackupJob job = *load_backup_job(draft, *job_id);
-    if (job.attempt() >= kMaxAttemptCount) {
-      set_job_error(job, {ErrorCode::kUnavailable,
-                          fmt::format("the workers of {} attempts have stopped", job.attempt())});
-      finish_job(draft, std::move(job));
-    } else if (std::ranges::none_of(job.volumes(), [&](const proto::BackupJobVolume& volume) {
-                 return is_locked(volume.volume_id(), *job_id);
-               })) {
-      *reply.add_jobs() = start_attempt(draft, std::move(job), claim.worker_name());
-    }
-  }
+  const std::set<VolumeId> reserved_ids = claim_queued_jobs(draft, claim, reply);
   // The policies take turns at being first.
   ++claim_count_;
   for (std::size_t index = 0; is_worker && index < policies.size(); ++index) {
-    claim_policy_jobs(draft, policies[(claim_count_ + index) % policies.size()], claim, reply);
+    claim_policy_jobs(draft, policies[(claim_count_ + index) % policies.size()], reserved_ids,
+                      claim, reply);
   }
 }
 
+std::set<VolumeId> BackupScheduler::claim_queued_jobs(ChangeDraft& draft, proto::BackupClaim& claim,
+                                                      proto::BackupReply& reply) {
+  const std::uint64_t now = options_.read_unix_milliseconds();
+  std::vector<const proto::BackupJob*> jobs = read_backup_catalog(draft).jobs;
+  // Before the first attempt, `due_time` only gives the submitter its priority over the workers.
+  std::erase_if(jobs, [&](const proto::BackupJob* job) {
+    return is_finished(*job) || has_valid_lease(job->job_id()) ||
+           (job->attempt() > 0 && job->due_time() > now);
+  });
+  std::ranges::sort(jobs, {}, &proto::BackupJob::submit_time);
+  std::set<VolumeId> locked_ids;
+  for (const auto& [job_id, lease] : leases_) {
+    if (has_valid_lease(job_id)) {
+      locked_ids.insert(lease.volume_ids.begin(), lease.volume_ids.end());
+      locked_ids.insert(lease.origin_ids.begin(), lease.origin_ids.end());
+    }
+  }
+  std::set<VolumeId> reserved_ids;
+  std::vector<proto::BackupJob> selected_jobs;
+  for (const proto::BackupJob* job : jobs) {
+    const auto has_volume_in = [&](const std::set<VolumeId>& ids) {
+      return std::ranges::any_of(
+          job->volumes(), [&](const auto& volume) { return ids.contains(volume.volume_id()); });
+    };
+    const auto add_volumes_to = [&](std::set<VolumeId>& ids) {
+      for (const proto::BackupJobVolume& volume : job->volumes()) {
+        ids.insert(volume.volume_id());
+      }
+    };
+    if (has_volume_in(locked_ids)) {
+      add_volumes_to(reserved_ids);
+    } else if ((claim.job_id() == 0 ? job->due_time() <= now : job->job_id() == claim.job_id()) &&
+               !has_volume_in(reserved_ids) &&
+               workers_.accepts_job(claim, job->target_name(), job->kind())) {
+      add_volumes_to(locked_ids);
+      subtract_job(claim, job->target_name());
+      selected_jobs.push_back(*job);
+    }
+  }
+  for (proto::BackupJob& job : selected_jobs) {
+    if (job.attempt() < kMaxBackupAttemptCount + kMaxCleanupAttemptCount) {
+      *reply.add_jobs() = start_attempt(draft, std::move(job), claim.worker_name());
+    } else {
+      set_job_error(job, {ErrorCode::kUnavailable,
+                          fmt::format("the workers of {} attempts have stopped", job.attempt())});
+      finish_job(draft, std::move(job));
+    }
+  }
+  return reserved_ids;
+}
+
 void BackupScheduler::claim_policy_jobs(ChangeDraft& draft, const proto::BackupPolicy& policy,
-                                        const proto::BackupClaim& claim,
-                                        proto::BackupReply& reply) {
+                                        const std::set<VolumeId>& reserved_ids,
+                                        proto::BackupClaim& claim, proto::BackupReply& reply) {
   const std::uint64_t now = options_.read_unix_milliseconds();
   const auto& volume_ids = draft.get_state().get_volume_ids();
   std::string& position = search_positions_[policy.name()];
   auto entry =
       position.empty() ? volume_ids.lower_bound(policy.prefix()) : volume_ids.upper_bound(position);
-  for (int count = 0; count < kMaxSearchedVolumeCount && !is_full(reply, claim); ++count, ++entry) {
+  const auto accepts_job = [&] {
+    return workers_.accepts_job(claim, policy.target_name(), proto::BACKUP_JOB_CREATE);
+  };
+  for (int count = 0; count < kMaxSearchedVolumeCount && accepts_job(); ++count, ++entry) {
     if (entry == volume_ids.end() || !entry->first.starts_with(policy.prefix())) {
       position.clear();
       return;
@@ -171,9 +231,11 @@ void BackupScheduler::claim_policy_jobs(ChangeDraft& draft, const proto::BackupP
     position = entry->first;
     const proto::VolumeRecord* volume = draft.find_volume(entry->second);
     // Each unfinished job of a policy has a lease, because only an expiry repeats it.
-    if (volume == nullptr || !is_due(*volume, policy, now) || is_locked(entry->second, 0) ||
+    if (volume == nullptr || !is_due(*volume, policy, now) ||
+        reserved_ids.contains(entry->second) ||
         std::ranges::any_of(leases_, [&](const auto& lease) {
-          return lease.second.volume_ids.contains(entry->second);
+          return lease.second.volume_ids.contains(entry->second) ||
+                 (lease.second.origin_ids.contains(entry->second) && has_valid_lease(lease.first));
         })) {
       continue;
     }
@@ -186,6 +248,7 @@ void BackupScheduler::claim_policy_jobs(ChangeDraft& draft, const proto::BackupP
     job.add_volumes()->set_name(entry->first);
     job.mutable_volumes(0)->set_volume_id(entry->second);
     record_backup_job(draft, job, now);
+    subtract_job(claim, policy.target_name());
     *reply.add_jobs() = start_attempt(draft, std::move(job), claim.worker_name());
   }
 }
@@ -218,17 +281,19 @@ Result<proto::BackupJob> BackupScheduler::apply_report(ChangeDraft& draft,
                       report.outcome().backups_size(), job->volumes_size());
   }
   *job->mutable_outcome() = report.outcome();
-  // Beside an outcome, `expiry` has the backups that the attempt has found damaged.
   record_damaged_backups(draft, *job, report.expiry(), options_.read_unix_milliseconds());
   // The worker may not have learned of the cancellation, but only a restore can still be undone.
   if (job->is_cancelled() && job->kind() == proto::BACKUP_JOB_RESTORE) {
     set_job_error(*job, {ErrorCode::kFailedPrecondition, "the job was cancelled"});
   }
-  if (!has_failed || !report.should_retry() || job->is_cancelled() || !job->policy_name().empty()) {
+  if (!has_failed || !report.should_retry() || !job->policy_name().empty()) {
     return finish_job(draft, std::move(*job));
   }
   job->set_state(proto::BACKUP_JOB_QUEUED);
-  job->set_due_time(options_.read_unix_milliseconds() + kRetryDelayMilliseconds * job->attempt());
+  // The next attempt of a cancelled job cleans up, which this one has left to it.
+  job->set_due_time(job->is_cancelled() ? 0
+                                        : options_.read_unix_milliseconds() +
+                                              kRetryDelayMilliseconds * job->attempt());
   put_backup_job(draft, *job);
   leases_.erase(job->job_id());
   return job;
@@ -241,7 +306,8 @@ Result<void> BackupScheduler::renew_lease(const proto::BackupJobReport& report) 
                                 report.origin_volume_ids().end());
   for (const VolumeId origin_id : origin_ids) {
     for (const auto& [job_id, lease] : leases_) {
-      // Two jobs of several volumes each could wait for one another.
+      // Two jobs of several volumes could wait for one another, so each locks only the volume that
+      // it is storing. A job then waits only for origins of what it has locked.
       if (job_id != report.job_id() && has_valid_lease(job_id) &&
           !own.origin_ids.contains(origin_id) &&
           (lease.origin_ids.contains(origin_id) || lease.volume_ids == std::set{origin_id})) {
@@ -309,8 +375,9 @@ Result<proto::BackupJob> BackupScheduler::cancel_job(ChangeDraft& draft, std::ui
     }
     draft.log_action({"backup.cancel", "job " + format_job_id(job_id)});
     job.set_is_cancelled(true);
-    // The worker of a running job cleans up, and reports the end.
-    if (has_valid_lease(job_id)) {
+    // The running attempt, or else the next one, cleans up and reports the end.
+    if (has_valid_lease(job_id) || needs_cleanup(job)) {
+      job.set_due_time(0);
       put_backup_job(draft, job);
       return job;
     }
@@ -336,28 +403,6 @@ void BackupScheduler::grant_lease(const proto::BackupJob& job) {
 bool BackupScheduler::has_valid_lease(std::uint64_t job_id) const {
   const auto lease = leases_.find(job_id);
   return lease != leases_.end() && lease->second.expiry_time > loop_.get_time();
-}
-
-bool BackupScheduler::is_locked(VolumeId volume_id, std::uint64_t job_id) const {
-  return std::ranges::any_of(leases_, [&](const auto& entry) {
-    const JobLease& lease = entry.second;
-    return entry.first != job_id && lease.expiry_time > loop_.get_time() &&
-           (lease.volume_ids.contains(volume_id) || lease.origin_ids.contains(volume_id));
-  });
-}
-
-std::vector<std::string> BackupScheduler::list_workers() const {
-  std::vector<std::string> names;
-  for (const auto& [name, contact_time] : worker_contact_times_) {
-    if (loop_.get_time() - contact_time <= kBackupLeaseTimeout) {
-      names.push_back(name);
-    }
-  }
-  return names;
-}
-
-bool BackupScheduler::may_have_workers() const {
-  return loop_.get_time() - start_time_ <= kBackupLeaseTimeout || !list_workers().empty();
 }
 
 void BackupScheduler::check_invariants(const ChangeDraft& draft) const {

@@ -6,6 +6,7 @@
 
 #include "io/event_loop.h"
 #include "monitor/backup/backup_records.h"
+#include "monitor/backup/backup_workers.h"
 #include "monitor/catalog/lease_table.h"
 #include "monitor/state/monitor_options.h"
 
@@ -22,10 +23,7 @@ class BackupScheduler {
 
   Result<proto::BackupReply> apply_command(ChangeDraft& draft, const proto::BackupCommand& command);
 
-  /// Returns the workers that have asked for jobs recently.
-  [[nodiscard]] std::vector<std::string> list_workers() const;
-  /// False only if the term has lasted long enough to tell.
-  [[nodiscard]] bool may_have_workers() const;
+  [[nodiscard]] const BackupWorkerTable& get_workers() const { return workers_; }
 
   /// Returns the policies whose jobs may be deleting backups.
   [[nodiscard]] std::set<std::string> list_expiring_policies() const;
@@ -38,7 +36,7 @@ class BackupScheduler {
   struct JobLease {
     TimePoint expiry_time;
     std::set<VolumeId> volume_ids;
-    /// The origins whose templates the job is storing.
+    /// See BackupJobReport.origin_volume_ids.
     std::set<VolumeId> origin_ids;
     std::string policy_name;
     /// The backups that the job may delete.
@@ -47,9 +45,14 @@ class BackupScheduler {
 
   Result<void> apply_once(ChangeDraft& draft, const proto::BackupCommand& command,
                           proto::BackupReply& reply);
-  void claim_jobs(ChangeDraft& draft, const proto::BackupClaim& claim, proto::BackupReply& reply);
+  void claim_jobs(ChangeDraft& draft, proto::BackupClaim claim, proto::BackupReply& reply);
+  /// Both subtract their jobs from `claim`. The first returns the volumes of the jobs that wait for
+  /// a lock, which no later job may take.
+  std::set<VolumeId> claim_queued_jobs(ChangeDraft& draft, proto::BackupClaim& claim,
+                                       proto::BackupReply& reply);
   void claim_policy_jobs(ChangeDraft& draft, const proto::BackupPolicy& policy,
-                         const proto::BackupClaim& claim, proto::BackupReply& reply);
+                         const std::set<VolumeId>& reserved_ids, proto::BackupClaim& claim,
+                         proto::BackupReply& reply);
   proto::BackupJob start_attempt(ChangeDraft& draft, proto::BackupJob job,
                                  const std::string& worker_name);
   Result<proto::BackupJob> apply_report(ChangeDraft& draft, const proto::BackupJobReport& report);
@@ -64,16 +67,13 @@ class BackupScheduler {
   proto::BackupJob finish_job(ChangeDraft& draft, proto::BackupJob job);
 
   void grant_lease(const proto::BackupJob& job);
-  /// Ignores the lease of `job_id`.
-  [[nodiscard]] bool is_locked(VolumeId volume_id, std::uint64_t job_id) const;
 
   EventLoop& loop_;
   const MonitorOptions& options_;
   LeaseTable& volume_leases_;
-  TimePoint start_time_;
+  BackupWorkerTable workers_;
   /// By job id.
   std::map<std::uint64_t, JobLease> leases_;
-  std::map<std::string, TimePoint> worker_contact_times_;
   /// By policy: the volume name after which its search for due volumes continues.
   std::map<std::string, std::string> search_positions_;
   std::size_t claim_count_ = 0;

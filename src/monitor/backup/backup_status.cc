@@ -76,7 +76,7 @@ Result<proto::BackupReply> query_backups(const ChangeDraft& draft, const BackupS
                                          const proto::BackupQuery& query, std::uint64_t now) {
   proto::BackupReply reply;
   reply.set_current_time(now);
-  for (std::string& name : scheduler.list_workers()) {
+  for (std::string& name : scheduler.get_workers().list_workers()) {
     reply.add_worker_names(std::move(name));
   }
   for (const std::string& name : scheduler.list_expiring_policies()) {
@@ -157,7 +157,7 @@ void BackupSurvey::add_to_status(const ClusterState& state, const BackupSchedule
               policy.failed_retention_volume_count())));
     }
   }
-  if (needs_worker && !scheduler.may_have_workers()) {
+  if (needs_worker && !scheduler.get_workers().may_have_workers()) {
     findings.push_back(make_finding("no_backup_worker", "the cluster",
                                     "has no backup worker; start `kobalt backup worker`"));
   }

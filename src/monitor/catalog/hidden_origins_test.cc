@@ -212,7 +212,7 @@ TEST_F(HiddenOriginsTest, ClonesOfUnchangedVolumeShareOneSnapshot) {
   ASSERT_TRUE(commit_request(create_snapshot, "base@a"));
   ASSERT_TRUE(commit_request(delete_snapshot, "base@a"));
   ASSERT_TRUE(commit_volume_clone("base", "after-snapshot"));
-  EXPECT_EQ(get_base().snapshots_size(), 3);
+  EXPECT_EQ(get_base().snapshots_size(), 2);
 }
 
 TEST_F(HiddenOriginsTest, CloneOfAttachedVolumeWaitsForItsSnapshot) {

@@ -14,13 +14,15 @@ namespace kobalt {
 namespace {
 
 /// Returns whether `snapshot` is an earlier clone's, and has the present content of `volume`. A
-/// write needs a new generation, and a rollback or another snapshot a new layer.
+/// write needs a new generation, so the layers above `snapshot` are empty, whichever snapshots have
+/// started them. A rollback to an earlier snapshot drops the top layer of this one.
 bool is_reusable(const proto::VolumeRecord& volume, const proto::SnapshotRecord& snapshot) {
   return snapshot.is_hidden() && snapshot.has_clean_generation() && volume.is_clean() &&
          (snapshot.clean_generation() == volume.generation() ||
           is_mutated("clone_reuses_outdated_snapshot")) &&
          snapshot.info().size_bytes() == volume.size_bytes() &&
-         get_top_layer(snapshot.layers()) + 1 == get_top_layer(volume.layers());
+         snapshot.uses_origins() == volume.uses_origins() &&
+         decode_layer_set(volume.layers()).contains(get_top_layer(snapshot.layers()));
 }
 
 /// Returns the snapshot `name` of an earlier copy of the request, a reusable one, or a new one.
@@ -34,8 +36,10 @@ Result<proto::SnapshotRecord*> obtain_clone_snapshot(proto::VolumeRecord& volume
   if (own != snapshots.end()) {
     return &*own;
   }
-  if (!snapshots.empty() && is_reusable(volume, *snapshots.rbegin())) {
-    return &*snapshots.rbegin();
+  const auto reusable = std::find_if(snapshots.rbegin(), snapshots.rend(),
+                                     [&](const auto& other) { return is_reusable(volume, other); });
+  if (reusable != snapshots.rend()) {
+    return &*reusable;
   }
   return check_ungrouped(volume)
       .and_then([&] { return add_snapshot(volume, name, created_unix_seconds); })
