@@ -15,7 +15,12 @@
   continue then, because its detach may have marked the volume clean, and the next attachment would reconcile
   nothing. An unclean detach would cost a sweep per handover, and would not close the gap: if the monitors
   commit the attach and fail before their reply, the holder is fenced and the standby has no generation. A gateway that took over only for
-  reads needs the monitors for its first write.
+  reads needs the monitors for its first write, because only they can tell the other side that it must not repeat its
+  interrupted writes. Making every such gateway the writer would fence a paused source for a mere read.
+- **Considered later.** The holder could offer the volume without a detach, and serve on if the monitors fail, as the fix of
+  [HANG-236](bug-hang-236-brief-monitor-return.md) does. But a late attach of the standby would then interrupt its writes,
+  and the standby's next write would fence it for good. That trades a wait for the monitors for the loss of a guest's disk.
+  For the same reason a holder keeps the volume while one of its writes has no quorum.
 - **Test.** `test_destination_that_has_only_read_writes_without_monitors`,
   `test_destination_takes_over_from_a_holder_that_died_before_the_migration` and
   `test_holder_that_missed_the_start_of_a_migration_continues`.

@@ -61,11 +61,12 @@ void ReplayQueue::hold_operation(Operation&& operation) {
   waiting_.push_back(std::move(operation));
 }
 
-bool ReplayQueue::start_waiting_operations(Volume& volume, bool may_write) {
+bool ReplayQueue::start_waiting_operations(Volume& volume, bool may_write,
+                                           std::uint64_t size_bytes) {
   bool has_unconfirmed_write = false;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto operation = next++;
-    if (operation->is_write() && !may_write) {
+    if ((operation->is_write() && !may_write) || operation->awaits_growth(volume, size_bytes)) {
       continue;
     }
     if (operation->is_write() && !operation->confirm_liveness()) {

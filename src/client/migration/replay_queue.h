@@ -57,6 +57,12 @@ class ReplayQueue {
     /// Whether `write` must wait for this operation, which is earlier.
     [[nodiscard]] bool blocks_write(const Operation& write) const;
     [[nodiscard]] bool is_write() const { return kind == Kind::kWrite || kind == Kind::kDiscard; }
+    /// Whether the range lies within `volume_size_bytes`, to which `attachment` has yet to grow.
+    [[nodiscard]] bool awaits_growth(const Volume& attachment,
+                                     std::uint64_t volume_size_bytes) const {
+      const std::uint64_t end_bytes = offset_bytes + size_bytes;
+      return end_bytes > attachment.get_size_bytes() && end_bytes <= volume_size_bytes;
+    }
     [[nodiscard]] bool is_cancelled() const { return cancellation_check && cancellation_check(); }
     [[nodiscard]] bool confirm_liveness() const { return !liveness_check || liveness_check(); }
   };
@@ -70,9 +76,9 @@ class ReplayQueue {
   /// `volume` must run no callback after this object is destroyed.
   void start_operation(Volume& volume, Operation&& operation);
   void hold_operation(Operation&& operation);
-  /// Starts the waiting operations, except for the writes unless `may_write`. Returns whether a
-  /// write waits for its liveness check.
-  bool start_waiting_operations(Volume& volume, bool may_write);
+  /// Starts the waiting operations, except for the writes unless `may_write`, and those that await
+  /// the growth of `volume` to `size_bytes`. Returns whether a write waits for its liveness check.
+  bool start_waiting_operations(Volume& volume, bool may_write, std::uint64_t size_bytes);
   /// Makes the running operations wait again. Their volume has been destroyed.
   void interrupt_operations();
   void fail_waiting_operations(const Error& error);

@@ -15,9 +15,12 @@ TEST_F(ReplayQueueTest, LaterWritesDoNotStarveADiscard) {
   constexpr int kQueueDepth = 4;
   ASSERT_TRUE(write_pattern(kChunkBytes, kBlockBytes, 'a'));
   Timer step_timer(process.loop);
-  ReplayQueue queue(
-      [] { return false; },
-      [&] { step_timer.start({}, [&] { queue.start_waiting_operations(*volume, true); }); });
+  ReplayQueue queue([] { return false; },
+                    [&] {
+                      step_timer.start({}, [&] {
+                        queue.start_waiting_operations(*volume, true, volume->get_size_bytes());
+                      });
+                    });
   bool is_discarded = false;
   int write_count = 0;
   int pending_count = kQueueDepth;

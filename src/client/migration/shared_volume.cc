@@ -24,6 +24,8 @@ constexpr Duration kReplayDelay = std::chrono::seconds(2);
 constexpr std::uint32_t kMaxTimeoutDoublingCount = 6;
 /// The monitors answer a watch four times in this time. Without them nobody can attach again.
 constexpr Duration kMaxContactAge = std::chrono::seconds(1);
+/// Monitors that have just returned may fail again, between a grant and its reply.
+constexpr Duration kReplacementDelay = std::chrono::seconds(2);
 constexpr Duration kLivenessPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kWatchTimeout = std::chrono::seconds(5);
 constexpr Duration kWatchRetryDelay = std::chrono::milliseconds(100);
@@ -122,7 +124,7 @@ void SharedVolume::set_checkpoint_handler(const CheckpointHandler& handler) {
 void SharedVolume::continue_attachment(const proto::AttachmentCheckpoint& checkpoint) {
   const proto::VolumeInfo& saved = checkpoint.volume();
   if (state_ != State::kStandby || !is_attach_paused_ || final_error_ ||
-      saved.generation() != volume_.generation() || saved.size_bytes() != size_bytes_) {
+      saved.generation() != volume_.generation() || saved.size_bytes() > size_bytes_) {
     return;
   }
   state_ = State::kAttaching;
@@ -151,6 +153,7 @@ void SharedVolume::submit_operation(ReplayQueue::Operation&& operation) {
   operation.cancellation_check = std::exchange(cancellation_check_, nullptr);
   operation.liveness_check = std::exchange(liveness_check_, nullptr);
   if (state_ == State::kHolding && !final_error_ && !is_fence_unresolved() &&
+      !(is_continued_ && operation.awaits_growth(*attachment_, size_bytes_)) &&
       (!operation.is_write() || (is_writer() && operation.confirm_liveness()))) {
     operations_.start_operation(*attachment_, std::move(operation));
   } else {
@@ -206,8 +209,10 @@ void SharedVolume::run_step() {
 }
 
 void SharedVolume::step_holder() {
-  if (volume_.generation() > attachment_->get_generation() ||
-      (attachment_->is_fenced() && is_shared()) || (is_fence_unresolved() && final_error_)) {
+  // A detach of the present generation has no effect if the monitors have granted its replacement.
+  if (is_attachment_superseded() || (attachment_->is_fenced() && is_shared()) ||
+      (is_fence_unresolved() && final_error_) ||
+      (detach_callback_ && replacement_ != Replacement::kNone)) {
     drop_attachment();
   } else if (is_finishing_writes()) {
     start_waiting_operations();
@@ -224,13 +229,41 @@ void SharedVolume::step_holder() {
     }
     if (state_ == State::kDraining) {
       continue_drain();
+    } else if (should_replace_attachment()) {
+      replace_attachment();
     }
   }
 }
 
+bool SharedVolume::is_attachment_superseded() const {
+  const bool is_own_replacement = replacement_ != Replacement::kNone && volume_.is_attached() &&
+                                  volume_.holder() == attacher_.get_holder_name() &&
+                                  !attachment_->is_fenced();
+  return volume_.generation() > attachment_->get_generation() && !is_own_replacement;
+}
+
+// A continued attachment can verify no disk (rule R10).
+bool SharedVolume::should_replace_attachment() const {
+  const TimePoint now = attacher_.get_loop().get_time();
+  const bool is_due = now - contact_start_time_ >= kReplacementDelay ||
+                      replacement_ == Replacement::kFailed ||
+                      (!is_writer() && operations_.has_waiting_writes());
+  return is_continued_ && !is_attach_paused_ && replacement_ != Replacement::kPending &&
+         !has_requested_handover_ && !volume_.is_handover_requested() && is_due &&
+         now - contact_time_ < kMaxContactAge;
+}
+
+// The attachment serves until the reply arrives, because the monitors may fail before that.
+void SharedVolume::replace_attachment() {
+  replacement_ = Replacement::kPending;
+  // The request releases its lease.
+  attachment_->stop_renewals();
+  request_attachment();
+}
+
 void SharedVolume::start_waiting_operations() {
   liveness_timer_.cancel();
-  if (operations_.start_waiting_operations(*attachment_, is_writer())) {
+  if (operations_.start_waiting_operations(*attachment_, is_writer(), size_bytes_)) {
     liveness_deadline_ =
         liveness_deadline_.value_or(attacher_.get_loop().get_time() + kHandOverStallTimeout);
     liveness_timer_.start(kLivenessPollInterval, [this] { schedule_step(); });
@@ -239,13 +272,12 @@ void SharedVolume::start_waiting_operations() {
 
 bool SharedVolume::should_hand_over() const {
   const TimePoint now = attacher_.get_loop().get_time();
-  if (liveness_timer_.is_pending() && now < liveness_deadline_) {
+  if (replacement_ == Replacement::kPending ||
+      (liveness_timer_.is_pending() && now < liveness_deadline_)) {
     return false;
   }
-  // A write needs a new attachment unless this client is the writer. A continued one is replaced
-  // because it can verify no disk (rule R10).
-  return ((operations_.has_waiting_writes() && !is_writer()) ||
-          (is_continued_ && !is_attach_paused_) ||
+  // A write needs a new attachment unless this client is the writer.
+  return ((operations_.has_waiting_writes() && !is_writer() && !is_continued_) ||
           (volume_.is_handover_requested() && !hold_timer_.is_pending())) &&
          now - contact_time_ < kMaxContactAge && !operations_.has_stalled_writes();
 }
@@ -298,7 +330,8 @@ void SharedVolume::step_standby() {
       !is_mutated("migration_replay_overwritten_writes")) {
     record_fence(build_leave_request());
   } else if (should_attach()) {
-    request_handover();
+    state_ = State::kAttaching;
+    request_attachment();
   } else if (detach_callback_) {
     leave_volume();
   }
@@ -347,8 +380,7 @@ bool SharedVolume::should_attach() const {
          (!volume_.is_attached() || !volume_.is_handover_requested() || can_take_over_);
 }
 
-void SharedVolume::request_handover() {
-  state_ = State::kAttaching;
+void SharedVolume::request_attachment() {
   has_requested_handover_ = true;
   proto::AttachVolumeRequest request;
   request.set_name(volume_.name());
@@ -357,15 +389,28 @@ void SharedVolume::request_handover() {
   request.set_is_shareable(true);
   request.set_known_generation(volume_.generation());
   request.set_has_writes(operations_.has_waiting_writes());
-  attacher_.attach_volume(std::move(request), lifetime_.guard([this](Result<Attached> attached) {
-    if (attached) {
-      adopt_attachment(std::move(attached->volume), attached->info);
-    } else {
-      spdlog::debug("volume {}: no handover yet: {}", volume_.name(), attached.error().message);
-      state_ = State::kStandby;
-    }
-    schedule_step();
-  }));
+  attacher_.attach_volume(
+      std::move(request),
+      lifetime_.guard(std::bind_front(&SharedVolume::handle_attach_result, this)),
+      lifetime_.guard([this] {
+        if (attachment_) {
+          drop_attachment();
+        }
+      }));
+}
+
+void SharedVolume::handle_attach_result(Result<Attached> attached) {
+  schedule_step();
+  if (attached) {
+    adopt_attachment(std::move(attached->volume), attached->info);
+    return;
+  }
+  spdlog::debug("volume {}: no handover yet: {}", volume_.name(), attached.error().message);
+  if (attachment_) {
+    replacement_ = Replacement::kFailed;
+  } else {
+    state_ = State::kStandby;
+  }
 }
 
 void SharedVolume::adopt_attachment(std::unique_ptr<AttachedVolume> attachment,
@@ -404,7 +449,8 @@ void SharedVolume::hand_over() {
 }
 
 void SharedVolume::drop_attachment() {
-  state_ = State::kStandby;
+  const Replacement replacement = std::exchange(replacement_, Replacement::kNone);
+  state_ = replacement == Replacement::kPending ? State::kAttaching : State::kStandby;
   operations_.interrupt_operations();
   attachment_.reset();
   is_continued_ = false;
@@ -463,6 +509,10 @@ void SharedVolume::finish_detach(Result<void> result) {
 
 void SharedVolume::apply_settings(const proto::VolumeInfo& volume) {
   grow_volume(volume.size_bytes());
+  if (is_continued_) {
+    // Operations may be waiting for the new size.
+    schedule_step();
+  }
   if (!volume.standby().empty() && !is_shared()) {
     volume_.set_standby(volume.standby());
     watch_.reset();
@@ -512,7 +562,10 @@ void SharedVolume::handle_watch_reply(Result<proto::WatchVolumeReply> reply) {
     yield_timer_.cancel();
   }
   volume_ = reply->volume();
-  contact_time_ = attacher_.get_loop().get_time();
+  const TimePoint now = attacher_.get_loop().get_time();
+  if (now - std::exchange(contact_time_, now) >= kMaxContactAge || is_attach_paused_) {
+    contact_start_time_ = now;
+  }
   can_take_over_ = reply->can_take_over();
   has_requested_handover_ = false;
   // An attachment, or one that is on its way, accepts a new size only with its next renewal.

@@ -34,6 +34,7 @@ class SharedVolume final : public Volume {
   [[nodiscard]] bool may_be_fenced() const override {
     return attachment_ ? attachment_->may_be_fenced() || is_fence_unresolved() : !is_shared();
   }
+  [[nodiscard]] bool is_migrating() const override { return is_shared(); }
   [[nodiscard]] bool has_other_writer_since(Generation generation) const override {
     // A writer remains one, through any number of generations, until the next one takes over.
     return is_writer() ? volume_.previous_writer_generation() != 0 &&
@@ -83,6 +84,10 @@ class SharedVolume final : public Volume {
     kDetached
   };
 
+  /// The request for a generation that replaces a continued attachment. A failed one may have taken
+  /// effect.
+  enum class Replacement : std::uint8_t { kNone, kPending, kFailed };
+
   void submit_operation(ReplayQueue::Operation&& operation);
   bool handle_fenced_operation();
   void request_detach(bool keeps_holder, Callback<void> callback);
@@ -95,7 +100,11 @@ class SharedVolume final : public Volume {
   void start_waiting_operations();
 
   [[nodiscard]] bool should_attach() const;
-  void request_handover();
+  void request_attachment();
+  void handle_attach_result(Result<Attached> attached);
+  [[nodiscard]] bool is_attachment_superseded() const;
+  [[nodiscard]] bool should_replace_attachment() const;
+  void replace_attachment();
   void adopt_attachment(std::unique_ptr<AttachedVolume> attachment,
                         const proto::VolumeInfo& volume);
   [[nodiscard]] bool should_hand_over() const;
@@ -147,11 +156,14 @@ class SharedVolume final : public Volume {
   CheckpointHandler checkpoint_handler_;
   /// `attachment_` continues an earlier process's generation.
   bool is_continued_ = false;
+  Replacement replacement_ = Replacement::kNone;
 
   /// Present while a watch is running. Resetting it discards the reply.
   std::optional<Lifetime> watch_;
   /// When the monitors last sent `volume_`.
   TimePoint contact_time_;
+  /// Since when they have answered without a gap, and attaches have not been paused.
+  TimePoint contact_start_time_;
   bool can_take_over_ = false;
   bool is_attach_paused_ = false;
   /// Limits the requests for a handover to one per reply to a watch.
