@@ -1,7 +1,9 @@
-# PROMISE-123: a pause of 30 s fails a pending attach of `libkobalt` (open)
+# PROMISE-123: a pause of 30 s failed a pending attach of `libkobalt`
 
 - **Found by** an independent test of the management API, run by a model.
 - **Symptom.** A program submits an attach, and pauses for 31 s between two calls. The attach completes with `-ETIMEDOUT`, although it has taken effect. The next one gets `-EBUSY`.
-- **Cause.** The attach's timeout runs during the pause, and `MonitorChannel` still sends the command after it has expired.
+- **Cause.** The attach's timeout ran during the pause, and `MonitorChannel` still sent the command after it had expired.
 - **Tried.** Sending the request again after such a timeout. That reads a new sequence, so a paused forced attach, or a paused gateway, would take the volume from a later holder. It was not kept.
-- **Test.** `test_attach_outlasts_a_pause`, an expected failure.
+- **Fix.** In `libkobalt`, the time in which the loop does not run extends the timeouts of all calls to the monitors. A call keeps its token and its sequence, and
+  does not start again after its original timeout. A gateway's timeouts are unchanged, because its caller does not pause with it.
+- **Test.** `test_attach_outlasts_a_pause`.

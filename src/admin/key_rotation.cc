@@ -6,6 +6,9 @@
 
 #include "admin/audit_log.h"
 #include "admin/polling.h"
+#include "admin/volumes.h"
+#include "base/shell_word.h"
+#include "protocol/messages/backup_methods.h"
 #include "protocol/messages/gateway_methods.h"
 #include "protocol/messages/machine_methods.h"
 #include "protocol/messages/monitor_methods.h"
@@ -162,6 +165,59 @@ Result<void> check_silent_gateways(const proto::MachineList& list, KeyVersion ne
   return {};
 }
 
+/// Returns whether the credential file of `process`, which may be silent, has `version`.
+bool has_current_file(const ClusterConfig& config, const proto::MachineList& list,
+                      const proto::MachineInfo& process, KeyVersion version) {
+  const Result<Credential> local =
+      CredentialDirectory(config).load_credential(static_cast<PeerRole>(process.role()));
+  if (local && convert_to_number(local->id) == process.credential_id() &&
+      process.report().host() == get_host_name()) {
+    return local->key_sets.contains(version);
+  }
+  return std::ranges::any_of(list.machines(), [&](const proto::MachineInfo& other) {
+    return other.role() == process.role() && other.credential_id() == process.credential_id() &&
+           other.report().host() == process.report().host() &&
+           other.report().newest_key_version() >= version;
+  });
+}
+
+bool is_holder_current(const ClusterConfig& config, const proto::MachineList& list,
+                       const std::string& holder, KeyVersion version) {
+  const Machines processes = select_machines(list, [&](const proto::MachineInfo& machine) {
+    const std::string& name = machine.report().name();
+    return name == "client " + holder ||
+           (name.starts_with(kCommandNamePrefix) && holder.starts_with(name + " on "));
+  });
+  return !processes.empty() && std::ranges::all_of(processes, [&](const auto& process) {
+    return has_current_file(config, list, process, version);
+  });
+}
+
+/// A libkobalt program reports only during its calls, and a command only after a few seconds.
+Result<void> check_silent_holders(Session& session, const proto::MachineList& list,
+                                  KeyVersion newest_version, const proto::GatewayList& gateways) {
+  std::set<std::string> checked_names;
+  for (const proto::GatewayInfo& gateway : gateways.gateways()) {
+    checked_names.insert(gateway.name());
+  }
+  Result<void> result;
+  const auto check_volume = [&](const proto::VolumeInfo& volume) {
+    const std::string& holder = volume.holder();
+    // Another backup worker repeats a restore.
+    if (result && volume.is_attached() && !holder.starts_with(kRestoreHolderPrefix) &&
+        checked_names.insert(holder).second &&
+        !is_holder_current(session.get_config(), list, holder, newest_version)) {
+      result =
+          make_error(ErrorCode::kFailedPrecondition,
+                     "retiring would lock out {0}, which is silent and holds volume '{1}'; "
+                     "run `kobalt credential distribute` while it is active, run `kobalt "
+                     "volume detach {1} --force --gateway {2}` if it has ended, or pass --force",
+                     holder, volume.name(), quote_shell_word(holder));
+    }
+  };
+  return visit_volumes(session, check_volume).and_then([&] { return result; });
+}
+
 Result<void> check_retirement(Session& session, KeyVersion newest_version) {
   const Result<proto::MachineList> list = list_machines(session);
   if (!list) {
@@ -184,7 +240,9 @@ Result<void> check_retirement(Session& session, KeyVersion newest_version) {
         fmt::format("down, and in need of `kobalt credential install` to return: {}", *down));
   }
   return session.call_monitor(kListGateways, {}).and_then([&](const proto::GatewayList& gateways) {
-    return check_silent_gateways(*list, newest_version, gateways);
+    return check_silent_gateways(*list, newest_version, gateways).and_then([&] {
+      return check_silent_holders(session, *list, newest_version, gateways);
+    });
   });
 }
 

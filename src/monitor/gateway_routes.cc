@@ -53,6 +53,31 @@ void handle_snapshot_open(Leader& leader, proto::SnapshotAttachmentRequest reque
       kSendReply);
 }
 
+/// A gateway lists its records before it resumes any snapshot.
+void handle_attachment_list(Leader& leader, proto::ListAttachmentsRequest request,
+                            Responder responder) {
+  const bool needs_grants = responder.get_caller().role == PeerRole::kGateway &&
+                            has_ungranted_snapshot(leader.get_state(), request.gateway().name());
+  RequestRouter::submit_request(
+      leader, needs_grants ? Scope::kRecords : Scope::kQuery, std::move(request),
+      std::move(responder),
+      [needs_grants](Leader&, ChangeDraft& draft, const auto& queued) {
+        if (needs_grants) {
+          grant_attached_snapshots(draft, queued.gateway().name());
+        }
+        return Result<proto::Empty>();
+      },
+      [](Leader& self, const auto& queued, const proto::Empty&, Responder pending) {
+        if (pending.get_caller().role == PeerRole::kGateway &&
+            has_ungranted_snapshot(self.get_state(), queued.gateway().name())) {
+          pending.send_error(
+              {ErrorCode::kUnavailable, "the gateway's snapshots are being granted"});
+        } else {
+          pending.send_reply(list_attachments(self.get_state(), queued));
+        }
+      });
+}
+
 /// `kRelease` is release_volume or release_ended_holder.
 template <auto kRelease>
 void handle_release(Leader& leader, proto::SharingRequest request, Responder responder) {
@@ -86,6 +111,7 @@ void handle_poll(Leader& leader, const proto::GatewayReport& report, Responder r
   }
   leader.get_gateways().record_role(report.gateway().name(),
                                     responder.get_caller().role == PeerRole::kGateway);
+  leader.get_gateways().record_failed_exports(report);
   leader.get_releases().record_gateway(report.gateway().name(), responder.get_caller().version);
   if (leader.get_gateways().record_crash(report.gateway().name(), report.crash_id())) {
     EventRecorder& events = leader.get_events();
@@ -131,9 +157,7 @@ void add_gateway_routes(RequestRouter& router) {
                       [](Leader& leader, ChangeDraft& draft, const auto& request) {
                         return close_snapshot_export(draft, leader.get_gateways(), request);
                       });
-  router.route_query(kListAttachments, [](Leader& leader, const auto& request) {
-    return list_attachments(leader.get_state(), request);
-  });
+  router.route_request(kListAttachments, handle_attachment_list);
   router.route_request(kReportSnapshotWait, [](Leader& leader, const auto& report,
                                                Responder responder) {
     leader.get_status_service().get_holders().record_snapshot_wait(responder.get_caller(), report);

@@ -88,6 +88,7 @@ def test_killed_raw_import_leaves_no_usable_volume(cluster):
     assert "is incomplete" in cluster.run_refused("volume", "attach", "disk", "--force")
     holder = cluster.query_json("volume", "info", "disk")["holder"]
     cluster.run_kobalt("volume", "detach", "disk", "--force", "--gateway", holder)
+    assert "is incomplete" in cluster.run_refused("volume", "attach", "disk", "--migrate")
     for command in ("volume attach disk", "snapshot create disk@part", "volume export disk -"):
         assert "is incomplete" in cluster.run_refused(*command.split())
     cluster.run_kobalt("volume", "delete", "disk")

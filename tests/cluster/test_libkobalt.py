@@ -6,15 +6,18 @@ import json
 import os
 import re
 import subprocess
+import time
 
 import pytest
 from dev_cluster import BIN_DIRECTORY, MIB, TIMEOUT_SECONDS, run_command, wait_until
+from library_client import LibraryClient
 from transfer_support import check_contents, wait_for_failure, write_volume
 
 LIBRARY_PATH = BIN_DIRECTORY.parent / "lib/libkobalt.so"
 EXAMPLE_PATH = BIN_DIRECTORY.parent / "examples/write_and_read"
 APPLICATION_PATH = BIN_DIRECTORY.parent / "test/libkobalt_application"
 VOLUME_BYTES = 32 * MIB
+ATTACH_TIMEOUT_SECONDS = 30
 
 
 @pytest.fixture
@@ -55,6 +58,14 @@ def test_library_works_in_an_exit_handler(cluster):
 
 def test_application_that_polls_once_a_second_attaches(cluster):
     run_command("env", f"KOBALT_CONFIG={cluster.config_path}", APPLICATION_PATH, "poll")
+
+
+def test_attach_outlasts_a_pause(cluster):
+    with LibraryClient(cluster.config_path) as client:
+        client.submit_attach("disk")
+        assert client.wait_for_completion(0) is None
+        time.sleep(ATTACH_TIMEOUT_SECONDS + 1)
+        assert client.wait_for_completion(TIMEOUT_SECONDS) == 0
 
 
 def test_detach_waits_for_an_earlier_drain(cluster):

@@ -213,7 +213,7 @@ void detach_volume(ChangeDraft& draft, LeaseTable& leases,
     mark_snapshots_ready(volume, get_top_layer(volume.layers()));
   }
   if (!request.keeps_holder() && !is_detach_cancelled(volume)) {
-    remove_holder(volume);
+    remove_holder(draft, volume);
     record_command(draft, volume, 0);
   }
   draft.put_volume(volume);
@@ -232,7 +232,7 @@ Result<proto::VolumeInfo> release_volume(ChangeDraft& draft, LeaseTable& leases,
   return update_volume(draft, command, [&](auto& volume) {
     advance_generation(draft, leases, volume, /*has_holder_ended=*/false, now);
     volume.set_is_attached(false);
-    remove_holder(volume);
+    remove_holder(draft, volume);
     return Result<void>();
   });
 }

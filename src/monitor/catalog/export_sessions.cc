@@ -82,6 +82,25 @@ proto::ExportRecord build_ended_record(const proto::ExportRecord& record) {
   return ended;
 }
 
+/// Runs before the sessions of former members end. The token of the last opened one becomes the
+/// access token. Returns whether instead a later session with a token of its own remains. No later
+/// session then gets a path that a revoked client has.
+bool pass_on_session_token(proto::VolumeRecord& volume) {
+  const proto::ExportRecord* ending = nullptr;
+  const proto::ExportRecord* remaining = nullptr;
+  for (const proto::ExportRecord& record : volume.exports()) {
+    if (record.phase() == proto::PHASE_OPEN || record.phase() == proto::PHASE_CLOSED) {
+      (is_member(volume, record.gateway().name()) ? remaining : ending) = &record;
+    }
+  }
+  if (ending != nullptr && remaining == nullptr && ending->session_token() != 0) {
+    volume.set_access_token(ending->session_token());
+  }
+  return ending != nullptr && remaining != nullptr && remaining->session_token() != 0 &&
+         remaining->session_token() != ending->session_token() &&
+         remaining->first_session_id() > ending->first_session_id();
+}
+
 bool is_redundant(const proto::ExportRecord& record) {
   return record.phase() == proto::PHASE_ENDED && record.revocation_count() == 0 &&
          !record.has_revoked_boot_id() && record.tcp_name().empty();
@@ -136,6 +155,12 @@ void select_socket_path(const ChangeDraft& draft, proto::VolumeRecord& volume,
   if (std::ranges::none_of(volume.exports(), [&](const proto::ExportRecord& other) {
         return has_revoked_client_at(other, request);
       })) {
+    // A migrating guest keeps its address, even if that has changed before.
+    const proto::ExportRecord* peer = find_export_session(
+        volume, volume.holder() == request.gateway().name() ? volume.standby() : volume.holder());
+    if (peer != nullptr && draft.is_enabled(Feature::kInheritedSessionTokens)) {
+      record.set_session_token(peer->session_token());
+    }
     return;
   }
   if (!volume.standby().empty()) {
@@ -153,13 +178,21 @@ void select_socket_path(const ChangeDraft& draft, proto::VolumeRecord& volume,
   }
 }
 
-void end_export_sessions(proto::VolumeRecord& volume) {
+void end_export_sessions(const ChangeDraft& draft, proto::VolumeRecord& volume) {
   auto& records = *volume.mutable_exports();
+  // An earlier release would give the next standby the access token, whatever the holder uses.
+  const bool is_path_replaced =
+      draft.is_enabled(Feature::kInheritedSessionTokens) && pass_on_session_token(volume);
   bool has_running_process = false;
   for (proto::ExportRecord& record : records) {
     if (!is_member(volume, record.gateway().name())) {
       has_running_process |= record.clients().has_running_process();
       record = build_ended_record(record);
+    }
+    // A session that has changed its runtime directory may have lost clients of the present path.
+    if (is_path_replaced && get_revoked_boot_id(record) &&
+        record.session_id() == record.first_session_id()) {
+      record.set_revoked_boot_id(kNoSocketClient);
     }
   }
   records.erase(std::remove_if(records.begin(), records.end(), is_redundant), records.end());

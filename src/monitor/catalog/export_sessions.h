@@ -32,7 +32,7 @@ void select_socket_path(const ChangeDraft& draft, proto::VolumeRecord& volume,
                         proto::ExportRecord& record, const proto::OpenExportRequest& request);
 
 /// Ends the records of the gateways that are no longer members, and revokes their clients.
-void end_export_sessions(proto::VolumeRecord& volume);
+void end_export_sessions(const ChangeDraft& draft, proto::VolumeRecord& volume);
 
 /// Makes every address of the volume invalid.
 void discard_access_token(proto::VolumeRecord& volume);

@@ -34,7 +34,7 @@ class ExportSessionsTest : public MonitorFixture {
 
   void end_session() {
     volume.clear_holder();
-    end_export_sessions(volume);
+    end_export_sessions(ChangeDraft(state), volume);
   }
 
   proto::ExportRecord& get_record() { return *volume.mutable_exports(0); }

@@ -80,7 +80,7 @@ void repeat_hiding(ChangeDraft& draft, proto::VolumeRecord& volume) {
   volume.clear_is_import_base_pending();
   volume.clear_importer();
   volume.clear_standby();
-  remove_holder(volume);
+  remove_holder(draft, volume);
   volume.set_is_attached(false);
   mark_hidden(draft, volume);
 }

@@ -63,7 +63,7 @@ void evict_holder(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord vo
   draft.log_action({"volume.fence", volume.name(), "of " + volume.holder(), volume.volume_id()});
   fence_generations(draft, leases, volume, volume.generation());
   volume = *draft.find_volume(volume.volume_id());
-  remove_holder(volume);
+  remove_holder(draft, volume);
   draft.put_volume(std::move(volume));
 }
 

@@ -13,6 +13,14 @@ Result<void> add_member(const ChangeDraft& draft, proto::VolumeRecord& volume,
   if (is_member(volume, name)) {
     return {};
   }
+  // The gateway would get no handover. A leader of release 0.2.0 may have attached a volume that
+  // has the import marker.
+  const bool may_be_importing = volume.holder().empty() || !volume.importer().empty();
+  if (Result<void> validity = check_verified(volume).and_then(
+          [&] { return may_be_importing ? check_no_import(volume) : Result<void>(); });
+      !validity) {
+    return validity;
+  }
   if (volume.holder().empty()) {
     volume.set_holder(name);
     begin_export_session(draft, volume, name, 0);
@@ -47,7 +55,8 @@ void assign_writer(proto::VolumeRecord& volume, const std::string& name) {
   volume.set_writer(name);
 }
 
-Result<void> remove_member(proto::VolumeRecord& volume, const std::string& name) {
+Result<void> remove_member(const ChangeDraft& draft, proto::VolumeRecord& volume,
+                           const std::string& name) {
   if (volume.holder() == name) {
     if (volume.is_attached()) {
       return make_error(ErrorCode::kInUse,
@@ -55,7 +64,7 @@ Result<void> remove_member(proto::VolumeRecord& volume, const std::string& name)
                         "`kobalt volume attach --force`",
                         volume.name(), name);
     }
-    remove_holder(volume);
+    remove_holder(draft, volume);
   } else if (volume.standby() == name) {
     volume.clear_standby();
     volume.set_is_handover_requested(false);
@@ -63,7 +72,7 @@ Result<void> remove_member(proto::VolumeRecord& volume, const std::string& name)
     if (volume.is_attached()) {
       assign_writer(volume, volume.holder());
     }
-    end_export_sessions(volume);
+    end_export_sessions(draft, volume);
   }
   return {};
 }
@@ -107,7 +116,7 @@ Result<void> record_export_settings(proto::VolumeRecord& volume, const std::stri
 
 Result<proto::VolumeInfo> leave_volume(ChangeDraft& draft, const proto::SharingRequest& request) {
   return edit_members(draft, request,
-                      [&](auto& volume) { return remove_member(volume, request.holder()); });
+                      [&](auto& volume) { return remove_member(draft, volume, request.holder()); });
 }
 
 Result<void> validate_handover(const proto::VolumeRecord& volume,
@@ -144,14 +153,14 @@ void assign_holder(const ChangeDraft& draft, proto::VolumeRecord& volume,
   if (request.mode() == proto::ATTACH_FORCE && !is_mutated("token_kept_by_forced_attach")) {
     discard_access_token(volume);
   }
-  end_export_sessions(volume);
+  end_export_sessions(draft, volume);
   if (request.is_shareable() &&
       (request.mode() == proto::ATTACH_FORCE || request.mode() == proto::ATTACH_EXCLUSIVE)) {
     begin_export_session(draft, volume, request.holder(), request.lock_id());
   }
 }
 
-void remove_holder(proto::VolumeRecord& volume) {
+void remove_holder(const ChangeDraft& draft, proto::VolumeRecord& volume) {
   if (const proto::ExportRecord* record = find_export_session(volume, volume.holder())) {
     volume.set_released_protocol(record->phase() == proto::PHASE_CLOSED ? proto::PROTOCOL_NBD
                                                                         : record->protocol());
@@ -159,7 +168,7 @@ void remove_holder(proto::VolumeRecord& volume) {
   volume.set_holder(volume.standby());
   volume.clear_standby();
   volume.set_is_handover_requested(false);
-  end_export_sessions(volume);
+  end_export_sessions(draft, volume);
 }
 
 }  // namespace kobalt

@@ -25,7 +25,7 @@ void assign_holder(const ChangeDraft& draft, proto::VolumeRecord& volume,
                    const proto::AttachVolumeRequest& request);
 
 /// Makes the standby, if there is one, the holder of the detached volume.
-void remove_holder(proto::VolumeRecord& volume);
+void remove_holder(const ChangeDraft& draft, proto::VolumeRecord& volume);
 
 /// Stores the settings of the session that the same commit begins, so that a restart of the gateway
 /// completes the attach as it was requested. A failure leaves `volume` partly changed.

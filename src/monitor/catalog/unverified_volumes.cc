@@ -168,7 +168,7 @@ void mark_unverified(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord
     volume.mutable_layer_map()->set_revision(draft.allocate_revision());
   }
   volume.clear_standby();
-  remove_holder(volume);
+  remove_holder(draft, volume);
   // A guest that a lost change has fenced may know the archived address.
   volume.clear_access_token();
   // A lost change may have ended the access to a snapshot too.

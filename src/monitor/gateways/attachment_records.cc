@@ -3,6 +3,8 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <functional>
+#include <set>
 
 #include "base/map_lookup.h"
 #include "base/mutation.h"
@@ -18,6 +20,7 @@ namespace kobalt {
 namespace {
 
 constexpr int kMaxPageRecordCount = 500;
+constexpr std::size_t kMaxGrantedVolumeCount = 8;
 constexpr std::size_t kMaxRecordBytes = 2048;
 
 using RecordFilter = absl::FunctionRef<bool(const proto::AttachmentRecord&)>;
@@ -119,6 +122,11 @@ Result<proto::AttachmentRecord> select_resumed_record(
   return saved.has_export_record() && !was_stored ? saved : selected;
 }
 
+bool lacks_grant(const ClusterState& state, GatewayId gateway_id, const AttachmentIndex::Key& key) {
+  return key.snapshot_id != 0 &&
+         !has_grant(state.get_volumes().at(key.volume_id), gateway_id, key.snapshot_id);
+}
+
 Result<void> validate_request(const ChangeDraft& draft,
                               const proto::SnapshotAttachmentRequest& request) {
   const proto::AttachmentRecord& attachment = request.attachment();
@@ -150,6 +158,52 @@ proto::AttachmentList list_attachments(const ClusterState& state,
     }
   }
   return list;
+}
+
+bool has_ungranted_snapshot(const ClusterState& state, const std::string& gateway_name) {
+  return std::ranges::any_of(
+      state.get_catalog_totals().attachments.get_keys(gateway_name),
+      std::bind_front(lacks_grant, std::cref(state), compute_gateway_id(gateway_name)));
+}
+
+void grant_attached_snapshots(ChangeDraft& draft, const std::string& gateway_name) {
+  const ClusterState& state = draft.get_state();
+  const GatewayId gateway_id = compute_gateway_id(gateway_name);
+  std::set<VolumeId> volume_ids;
+  for (const auto& key : state.get_catalog_totals().attachments.get_keys(gateway_name)) {
+    if (volume_ids.size() < kMaxGrantedVolumeCount && lacks_grant(state, gateway_id, key) &&
+        draft.find_volume(key.volume_id) != nullptr) {
+      volume_ids.insert(key.volume_id);
+    }
+  }
+  for (const VolumeId volume_id : volume_ids) {
+    proto::VolumeRecord volume = *draft.find_volume(volume_id);
+    for (const proto::SnapshotRecord& snapshot : volume.snapshots()) {
+      for (const proto::AttachmentRecord& record : snapshot.attachments()) {
+        if (record.export_record().gateway().name() == gateway_name &&
+            !has_grant(volume, gateway_id, record.snapshot_id())) {
+          proto::AccessGrant& grant = *volume.add_grants();
+          grant.set_gateway_id(gateway_id);
+          grant.set_snapshot_id(record.snapshot_id());
+          grant.set_attached_name(record.name());
+          grant.set_attach_sequence(record.attach_sequence());
+        }
+      }
+    }
+    draft.put_volume(std::move(volume));
+  }
+}
+
+void erase_granted_records(const ChangeDraft& draft, proto::VolumeRecord& volume,
+                           const proto::AccessGrant& grant) {
+  auto& snapshots = *volume.mutable_snapshots();
+  const auto snapshot = find_snapshot(snapshots, grant.snapshot_id());
+  const auto is_covered = [&](const proto::AttachmentRecord& record) {
+    return compute_gateway_id(record.export_record().gateway().name()) == grant.gateway_id();
+  };
+  if (snapshot != snapshots.end() && erase_records(*snapshot, is_covered)) {
+    snapshot->set_detach_sequence(draft.get_next_sequence());
+  }
 }
 
 std::uint64_t compute_attachment_digest(const ClusterState& state,

@@ -12,6 +12,16 @@ namespace kobalt {
 proto::AttachmentList list_attachments(const ClusterState& state,
                                        const proto::ListAttachmentsRequest& request);
 
+/// Returns whether a snapshot is attached to the gateway without a grant. That gateway then had the
+/// role `client` when it attached it.
+bool has_ungranted_snapshot(const ClusterState& state, const std::string& gateway_name);
+/// Adds the grants of a limited number of those snapshots.
+void grant_attached_snapshots(ChangeDraft& draft, const std::string& gateway_name);
+
+/// Erases the records that `grant` has covered, which would otherwise yield a new one.
+void erase_granted_records(const ChangeDraft& draft, proto::VolumeRecord& volume,
+                           const proto::AccessGrant& grant);
+
 /// See GatewayInstructions.attachment_digest.
 std::uint64_t compute_attachment_digest(const ClusterState& state,
                                         const proto::GatewayIdentity& gateway);

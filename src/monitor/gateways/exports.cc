@@ -92,6 +92,22 @@ Result<proto::OpenExportReply> grant_access(ChangeDraft& draft, proto::VolumeRec
   return reply;
 }
 
+/// Of the two detaches that race when a migration is cancelled, only the first may proceed.
+Result<void> check_peer_remains(const proto::VolumeRecord& volume, const std::string& peer_name) {
+  if (!is_member(volume, peer_name)) {
+    return make_error(ErrorCode::kFenced, "the migration of '{}' with {} has ended", volume.name(),
+                      quote_text(peer_name));
+  }
+  if (const proto::ExportRecord* peer = find_export_session(volume, peer_name);
+      peer != nullptr && peer->phase() == proto::PHASE_CLOSED) {
+    return make_error(ErrorCode::kFenced,
+                      "volume '{}' is being detached from {}; complete that detach first, with "
+                      "--force if that gateway is down",
+                      volume.name(), peer_name);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> check_successor(const std::string& name, const proto::GatewayIdentity& recorded,
@@ -147,6 +163,11 @@ Result<proto::CloseExportReply> close_export(ChangeDraft& draft,
   reply.set_is_member(record == nullptr || has_lock(*record, request.gateway().lock_id()));
   if (record == nullptr || !reply.is_member()) {
     return reply;
+  }
+  if (!request.peer_name().empty() && record->phase() != proto::PHASE_CLOSED) {
+    if (const Result<void> validity = check_peer_remains(*volume, request.peer_name()); !validity) {
+      return forward_error(validity);
+    }
   }
   return check_not_superseded(draft, *volume, request.known_sequence()).map([&] {
     record->set_phase(proto::PHASE_CLOSED);

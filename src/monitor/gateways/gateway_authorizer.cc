@@ -56,6 +56,11 @@ Result<bool> end_snapshot_grants(ChangeDraft& draft, const proto::GatewayAccessR
       continue;
     }
     proto::VolumeRecord volume = *found;
+    for (const proto::AccessGrant& grant : found->grants()) {
+      if (is_ended(grant)) {
+        erase_granted_records(draft, volume, grant);
+      }
+    }
     auto& grants = *volume.mutable_grants();
     grants.erase(std::remove_if(grants.begin(), grants.end(), is_ended), grants.end());
     if (const Result<void> stored = store_grants(draft, request, std::move(volume)); !stored) {
