@@ -9,7 +9,8 @@
   QEMU sees no disconnect at all.
   It also does after a crash; see [HANG-70](bug-hang-70-stopped-device.md).
 - **Open.** After an outage of over 30 s during the pause, that QEMU process notices no later restart either, until its guest is
-  paused and resumed. The gateway has neither the guest's memory nor a channel for requests then.
+  paused and resumed. The gateway has neither the guest's memory nor a channel for requests then, and QEMU does not read the
+  socket, so only QEMU's monitor can help. Under libvirt the gateway uses that ([HANG-240](bug-hang-240-mixed-protocols.md)).
 - **Test.** `test_paused_vhost_user_guest_continues_after_a_gateway_restart`,
   `test_vhost_user_guest_that_is_not_running_keeps_its_connection_in_a_restart`.
 - **Cost.** A QEMU guest can have 8 memory regions, not 256. Each NUMA node and each DIMM takes at least one.

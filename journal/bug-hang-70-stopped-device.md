@@ -12,7 +12,10 @@
   the 30 s limit. It passes if it starts the gateway first.
 - **Open.** Case (3), a crash within one control message or a device's start, and an outage of over 30 s still close the
   connection. A socket that the gateway has not accepted cannot be passed on, and a longer wait would block all of QEMU.
+  Under libvirt the gateway restarts such a device ([HANG-240](bug-hang-240-mixed-protocols.md)), except in case (3): QEMU has then
+  discarded the device's state, and never initializes it again.
 - **Test.** `test_vhost_user_guest_that_is_not_running_keeps_its_connection_in_a_restart`,
-  `test_vhost_user_guest_survives_a_restart_while_its_device_stops`. The expected failure of HANG-41 shows QEMU's fault.
+  `test_vhost_user_guest_survives_a_restart_while_its_device_stops`. The expected failure of case (3) is
+  `test_vhost_user_guest_survives_a_crash_while_qemu_connects`.
 - **Cost.** One more process per gateway with vhost-user guests, and three messages to it per control message of a stopped
   device. If it stalls, one gateway thread waits for a second and then kills it.

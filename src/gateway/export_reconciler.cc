@@ -6,6 +6,7 @@
 
 #include "base/concurrent.h"
 #include "base/mutation.h"
+#include "base/utf8.h"
 #include "gateway/exports/target_lookup.h"
 #include "protocol/messages/export_address.h"
 #include "protocol/messages/gateway_methods.h"
@@ -46,6 +47,13 @@ void ExportReconciler::compare_digest(std::uint64_t attachment_digest) {
   }
   if (difference != 0 && !is_converging_ && ++difference_count_ == kMinDifferenceCount) {
     start_pass();
+  }
+}
+
+void ExportReconciler::add_failures(proto::GatewayReport& report) const {
+  if (!reported_errors_.empty()) {
+    report.set_failed_export_count(static_cast<std::uint32_t>(reported_errors_.size()));
+    report.set_export_error(replace_invalid_utf8(reported_errors_.front()));
   }
 }
 
@@ -177,6 +185,9 @@ void ExportReconciler::record_result(const std::string& name, const Result<void>
   if (code != ErrorCode::kInUse || refused_pass_count_ == 0) {
     spdlog::warn("volume {}: cannot resume: {}", name, result.error().message);
   }
+  if (code == ErrorCode::kIoError) {
+    local_errors_.push_back(result.error().message);
+  }
   if (code == ErrorCode::kInUse && !is_complete()) {
     duplicate_error_ = result.error();
   } else if (code != ErrorCode::kNotFound && code != ErrorCode::kFailedPrecondition) {
@@ -185,6 +196,7 @@ void ExportReconciler::record_result(const std::string& name, const Result<void>
 }
 
 void ExportReconciler::finish_pass() {
+  reported_errors_ = std::exchange(local_errors_, {});
   const std::optional<Error> refusal = std::exchange(duplicate_error_, std::nullopt);
   if (refusal && ++refused_pass_count_ == kMaxRefusedPassCount &&
       !is_mutated("gateway_forget_duplicate")) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "gateway/export_dispatcher.h"
 #include "io/timer.h"
@@ -26,6 +27,8 @@ class ExportReconciler {
   [[nodiscard]] bool is_complete() const { return completion_ == nullptr; }
   /// Starts a pass if the exports keep differing from GatewayInstructions.attachment_digest.
   void compare_digest(std::uint64_t attachment_digest);
+  /// Adds the exports that the last pass could not resume because of an error of this machine.
+  void add_failures(proto::GatewayReport& report) const;
   /// Follows an attach. A release of that export may cause the same difference as an earlier one.
   void forget_difference() { difference_count_ = 0; }
 
@@ -56,6 +59,9 @@ class ExportReconciler {
   std::uint64_t digest_difference_ = 0;
   std::uint64_t difference_count_ = 0;
   bool has_pass_failed_ = false;
+  /// The messages of this machine's errors in the running pass, and in the last one.
+  std::vector<std::string> local_errors_;
+  std::vector<std::string> reported_errors_;
   /// This pass was refused because of another gateway of this name.
   std::optional<Error> duplicate_error_;
   int refused_pass_count_ = 0;

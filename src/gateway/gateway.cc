@@ -13,6 +13,8 @@ namespace {
 
 using ExportCallback = Callback<proto::ExportInfo>;
 
+constexpr Duration kPeerDetachDelay = std::chrono::milliseconds(500);
+
 proto::AttachExportRequest make_resume_request(const proto::VolumeInfo& target) {
   proto::AttachExportRequest request;
   request.set_volume_name(target.name());
@@ -20,14 +22,17 @@ proto::AttachExportRequest make_resume_request(const proto::VolumeInfo& target) 
   return request;
 }
 
-void detach_if_exported(const ExportKey& key, ExportTable& exports, ExportCallback callback) {
+/// See ExportTable::detach_export for `peer_name`.
+void detach_if_exported(const ExportKey& key, const std::string& peer_name, ExportTable& exports,
+                        ExportCallback callback) {
   if (!exports.has_export(key)) {
     callback(proto::ExportInfo());
     return;
   }
-  exports.detach_export(key, [callback = std::move(callback)](const Result<void>& result) mutable {
-    callback(result.map([] { return proto::ExportInfo(); }));
-  });
+  exports.detach_export(key, peer_name,
+                        [callback = std::move(callback)](const Result<void>& result) mutable {
+                          callback(result.map([] { return proto::ExportInfo(); }));
+                        });
 }
 
 /// Serves `target` as its record says. Fails with kNotFound, and ends the export, if a snapshot has
@@ -52,7 +57,7 @@ void converge_export(const proto::VolumeInfo& target, ExportTable& exports,
           return;
         }
         detach_if_exported(
-            key, exports, [callback = std::move(callback)](const auto& detached) mutable {
+            key, {}, exports, [callback = std::move(callback)](const auto& detached) mutable {
               callback(detached ? make_error(ErrorCode::kNotFound,
                                              "the snapshot is not attached to this gateway")
                                 : forward_error(detached));
@@ -89,16 +94,43 @@ void resume_and_attach(const proto::VolumeInfo& target, const proto::AttachExpor
                          });
 }
 
-void flush_and_detach(const proto::VolumeInfo& target, ExportTable& exports,
-                      ExportCallback callback) {
+/// Returns the other gateway of the migration of `target`, or an empty name.
+std::string get_peer_name(const proto::VolumeInfo& target, const std::string& own_name) {
+  if (target.standby() == own_name) {
+    return target.holder();
+  }
+  return target.holder() == own_name ? target.standby() : std::string();
+}
+
+/// A caller whose detach has failed may cancel the migration, and its guest then needs this export.
+void detach_or_resume(const proto::VolumeInfo& target, const std::string& peer_name,
+                      ExportTable& exports, ExportCallback callback) {
   const ExportKey key = get_export_key(target);
-  Callback<void> detach = [&exports, key,
+  detach_if_exported(
+      key, peer_name, exports,
+      [&exports, key, target,
+       callback = std::move(callback)](const Result<proto::ExportInfo>& detached) mutable {
+        if (detached || exports.has_export(key)) {
+          callback(detached);
+          return;
+        }
+        // After a failure, ExportReconciler resumes it.
+        converge_export(target, exports,
+                        [detached, callback = std::move(callback)](
+                            const auto& /*resumed*/) mutable { callback(detached); });
+      });
+}
+
+void flush_and_detach(const proto::VolumeInfo& target, const std::string& peer_name,
+                      ExportTable& exports, ExportCallback callback) {
+  const ExportKey key = get_export_key(target);
+  Callback<void> detach = [&exports, key, target, peer_name,
                            callback = std::move(callback)](const Result<void>& flushed) mutable {
     if (const Result<void> unused = exports.check_unused(key).and_then([&] { return flushed; });
         !unused) {
       callback(forward_error(unused));
     } else {
-      detach_if_exported(key, exports, std::move(callback));
+      detach_or_resume(target, peer_name, exports, std::move(callback));
     }
   };
   if (!exports.check_unused(key)) {
@@ -111,10 +143,11 @@ void flush_and_detach(const proto::VolumeInfo& target, ExportTable& exports,
 /// The monitors list this gateway as the holder of a volume that it does not export, if the reply
 /// to an attach was lost.
 void resume_and_detach(const proto::VolumeInfo& target, std::uint64_t start_sequence,
-                       ExportTable& exports, ExportCallback callback) {
+                       const std::string& peer_name, ExportTable& exports,
+                       ExportCallback callback) {
   resume_unless_exported(
       target, exports,
-      [&exports, target, start_sequence,
+      [&exports, target, start_sequence, peer_name,
        callback = std::move(callback)](const Result<proto::ExportInfo>& resumed) mutable {
         const ExportKey key = get_export_key(target);
         if (!resumed) {
@@ -123,7 +156,7 @@ void resume_and_detach(const proto::VolumeInfo& target, std::uint64_t start_sequ
           callback(make_error(ErrorCode::kFenced, "'{}' was attached after start_sequence={}",
                               target.name(), start_sequence));
         } else {
-          flush_and_detach(target, exports, std::move(callback));
+          flush_and_detach(target, peer_name, exports, std::move(callback));
         }
       });
 }
@@ -136,7 +169,8 @@ tl::unexpected<Error> make_abandonment_error() {
 
 Gateway::Gateway(const RpcContext& context, GatewayOptions options, GatewayHost& host,
                  ExportDispatcher& dispatcher, Callback<void> restoration_handler)
-    : options_(std::move(options)),
+    : loop_(context.loop),
+      options_(std::move(options)),
       dispatcher_(dispatcher),
       monitors_(context, options_.monitor_addresses),
       control_server_(std::make_unique<RpcServer>(context)),
@@ -146,10 +180,14 @@ Gateway::Gateway(const RpcContext& context, GatewayOptions options, GatewayHost&
                   std::bind_front(&Gateway::restore_target, this),
                   [this, handler = std::move(restoration_handler)](Result<void> result) mutable {
                     resumer_.finish_resumption();
+                    state_sweeper_.start_sweep();
                     handler(std::move(result));
                   }),
       leader_link_(context.loop, monitors_, options_, std::bind_front(&Gateway::run_command, this),
-                   std::bind_front(&ExportReconciler::compare_digest, &reconciler_)),
+                   std::bind_front(&ExportReconciler::compare_digest, &reconciler_),
+                   std::bind_front(&ExportReconciler::add_failures, &reconciler_)),
+      state_sweeper_(context.loop, monitors_, leader_link_, host, dispatcher,
+                     options_.is_restricted),
       link_prober_(context, monitors_, options_.monitor_addresses,
                    [this](proto::LinkReport& report) {
                      report.set_gateway_name(options_.identity.name());
@@ -222,8 +260,9 @@ void Gateway::attach_name(const proto::AttachExportRequest& request, Abandonment
                           const Result<proto::ExportInfo>& info) mutable {
                         reconciler_.forget_difference();
                         if (info && is_new && is_abandoned()) {
-                          dispatcher_.run_operation(key, std::bind_front(detach_if_exported, key),
-                                                    std::move(callback));
+                          dispatcher_.run_operation(
+                              key, std::bind_front(detach_if_exported, key, std::string()),
+                              std::move(callback));
                         } else {
                           callback(info);
                         }
@@ -255,14 +294,31 @@ void Gateway::detach_name(const proto::DetachExportRequest& request, Abandonment
                    finish(make_error(ErrorCode::kFenced, "the migration of '{}' with {} has ended",
                                      target->name(), peer_name));
                  } else if (target) {
-                   dispatcher_.run_operation(
-                       get_export_key(*target),
-                       std::bind_front(resume_and_detach, *target, start_sequence),
-                       std::move(finish));
+                   detach_target(*target, start_sequence, std::move(finish));
                  } else {
                    finish(forward_error(target));
                  }
                });
+}
+
+void Gateway::detach_target(const proto::VolumeInfo& target, std::uint64_t start_sequence,
+                            ExportCallback callback) {
+  const std::string peer_name = get_peer_name(target, options_.identity.name());
+  dispatcher_.run_operation(
+      get_export_key(target), std::bind_front(resume_and_detach, target, start_sequence, peer_name),
+      [this, is_unconditional = start_sequence == 0 && !peer_name.empty(),
+       callback = std::move(callback)](Result<proto::ExportInfo> result) mutable {
+        if (!is_unconditional || get_error_code(result) != ErrorCode::kFenced) {
+          callback(std::move(result));
+          return;
+        }
+        // The peer's detach came first. A command that is still waiting tries again after that.
+        result.error().code = ErrorCode::kConflict;
+        loop_.start_timer(kPeerDetachDelay,
+                          lifetime_.guard([result, callback = std::move(callback)]() mutable {
+                            callback(std::move(result));
+                          }));
+      });
 }
 
 void Gateway::resolve_name(const std::string& name,
@@ -305,7 +361,7 @@ void Gateway::remove_if_deleted(const ExportKey& key, const std::string& name,
                   return;
                 }
                 dispatcher_.run_operation(
-                    key, std::bind_front(detach_if_exported, key),
+                    key, std::bind_front(detach_if_exported, key, std::string()),
                     [callback = std::move(callback)](const auto& result) mutable {
                       callback(result.map([](const auto& /*info*/) { return 1; }));
                     });

@@ -9,6 +9,7 @@
 #include "gateway/export_dispatcher.h"
 #include "gateway/export_reconciler.h"
 #include "gateway/leader_link.h"
+#include "gateway/state_sweeper.h"
 #include "protocol/probes/link_prober.h"
 #include "protocol/rpc/rpc_server.h"
 
@@ -54,8 +55,11 @@ class Gateway {
 
   void attach_target(const proto::VolumeInfo& target, const proto::AttachExportRequest& request,
                      ExportCallback callback);
+  void detach_target(const proto::VolumeInfo& target, std::uint64_t start_sequence,
+                     ExportCallback callback);
   void restore_target(const proto::VolumeInfo& target, Callback<void> callback);
 
+  EventLoop& loop_;
   GatewayOptions options_;
   ExportDispatcher& dispatcher_;
   MonitorChannel monitors_;
@@ -65,7 +69,9 @@ class Gateway {
   CheckpointResumer resumer_;
   ExportReconciler reconciler_;
   LeaderLink leader_link_;
+  StateSweeper state_sweeper_;
   LinkProber link_prober_;
+  Lifetime lifetime_;
 };
 
 }  // namespace kobalt

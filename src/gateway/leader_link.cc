@@ -16,12 +16,14 @@ constexpr std::size_t kMaxResultCount = 4096;
 }  // namespace
 
 LeaderLink::LeaderLink(EventLoop& loop, MonitorChannel& monitors, const GatewayOptions& options,
-                       CommandHandler command_handler, DigestHandler digest_handler)
+                       CommandHandler command_handler, DigestHandler digest_handler,
+                       ReportHandler report_handler)
     : loop_(loop),
       monitors_(monitors),
       options_(options),
       command_handler_(std::move(command_handler)),
       digest_handler_(std::move(digest_handler)),
+      report_handler_(std::move(report_handler)),
       crash_id_(options.crash_id),
       poll_timer_(loop) {
   send_poll();
@@ -33,6 +35,7 @@ void LeaderLink::send_poll() {
   *report.mutable_gateway() = options_.identity;
   report.set_version(options_.version);
   report.set_crash_id(crash_id_);
+  report_handler_(report);
   report.mutable_running_command_ids()->Add(running_command_ids_.begin(),
                                             running_command_ids_.end());
   for (const proto::GatewayCommandResult& result : results_) {

@@ -28,9 +28,13 @@ class LeaderLink {
   /// Receives each GatewayInstructions.attachment_digest.
   using DigestHandler = absl::AnyInvocable<void(std::uint64_t)>;
 
+  /// Adds to each report.
+  using ReportHandler = absl::AnyInvocable<void(proto::GatewayReport&)>;
+
   /// The references outlive this object.
   LeaderLink(EventLoop& loop, MonitorChannel& monitors, const GatewayOptions& options,
-             CommandHandler command_handler, DigestHandler digest_handler);
+             CommandHandler command_handler, DigestHandler digest_handler,
+             ReportHandler report_handler);
 
   /// Returns false until the leader has answered a poll.
   [[nodiscard]] bool is_enabled(Feature feature) const {
@@ -49,6 +53,7 @@ class LeaderLink {
   const GatewayOptions& options_;
   CommandHandler command_handler_;
   DigestHandler digest_handler_;
+  ReportHandler report_handler_;
   ClusterVersion cluster_version_ = kMinPeerVersion;
   /// 0 once a poll with it has been answered.
   std::uint64_t crash_id_;

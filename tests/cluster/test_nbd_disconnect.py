@@ -1,11 +1,14 @@
 """The requests that precede NBD_CMD_DISC take effect, and precede those of a later connection."""
 
+import os
+import select
+import struct
 import time
 from pathlib import Path
 
 import pytest
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, TIMEOUT_SECONDS
-from gateway_support import choose_tcp_address
+from gateway_support import SECOND_GATEWAY, choose_tcp_address
 from nbd import CMD_FLAG_NO_HOLE
 from test_migration import close_connection
 from verified_load import (
@@ -22,6 +25,9 @@ from verified_load import (
 VOLUME_BYTES = 8 * CHUNK_BYTES
 LAST_OFFSET = VOLUME_BYTES - 2 * BLOCK_BYTES
 ZERO_BLOCK = bytes(BLOCK_BYTES)
+REQUEST_HEADER = struct.Struct(">IHHQQI")
+REQUEST_MAGIC = 0x25609513
+WRITE_COMMAND, DISCONNECT_COMMAND = 1, 2
 
 
 @pytest.fixture
@@ -146,3 +152,63 @@ def test_tcp_and_unix_connections_overwrite_each_other(cluster, mixed_uris):
             cluster.stop_processes("gateway-1")
             cluster.start_processes("gateway-1")
         assert read_range(handles[1], 0, BLOCK_BYTES) == block
+
+
+def connect_during_migration(start_cluster):
+    """Returns the cluster, and the destination's TCP URI and client after the source's detach."""
+    cluster = start_cluster(servers=3, disks=1, disk_size="128M", partitions=16, gateways=2)
+    source = connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES))
+    options = ("--migrate", "--tcp", choose_tcp_address(cluster))
+    uri = cluster.attach_volume("disk", *SECOND_GATEWAY, *options)
+    destination = connect_nbd(uri)
+    write_range(source, 0, OLD_BLOCK)
+    source.shutdown()
+    cluster.run_kobalt("volume", "detach", "disk", "--gateway", "gateway-1")
+    return cluster, uri, destination
+
+
+def wait_for_probe(handle):
+    assert select.select([handle.aio_get_fd()], [], [], TIMEOUT_SECONDS)[0]
+
+
+@pytest.mark.parametrize("is_idle", [False, True], ids=["reading", "idle"])
+def test_final_write_of_a_tcp_client_takes_effect_after_a_migration(start_cluster, is_idle):
+    cluster, uri, destination = connect_during_migration(start_cluster)
+    if is_idle:
+        wait_for_probe(destination)
+    else:
+        assert read_range(destination, 0, BLOCK_BYTES) == OLD_BLOCK
+
+    # The pause makes the close arrive before the gateway reads the write.
+    cluster.pause_processes("gateway-2")
+    os.write(
+        destination.aio_get_fd(),
+        REQUEST_HEADER.pack(REQUEST_MAGIC, 0, WRITE_COMMAND, 1, 0, BLOCK_BYTES)
+        + NEW_BLOCK
+        + REQUEST_HEADER.pack(REQUEST_MAGIC, 0, DISCONNECT_COMMAND, 2, 0, 0),
+    )
+    del destination
+    cluster.resume_processes("gateway-2")
+    assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == NEW_BLOCK
+
+
+def test_idle_tcp_client_shuts_down_without_an_error_after_a_migration(start_cluster):
+    _, _, destination = connect_during_migration(start_cluster)
+    wait_for_probe(destination)
+    destination.shutdown()
+    assert destination.aio_is_closed()
+
+
+def test_idle_client_shuts_down_while_the_gateway_is_stopped(cluster):
+    uri = cluster.create_and_attach_volume(VOLUME_BYTES)
+    handle = connect_to_written_volume(uri)
+    cluster.stop_processes("gateway-1")
+    start_time = time.monotonic()
+    handle.shutdown()
+    # The connection is held for 30 s.
+    assert time.monotonic() - start_time < 15
+    del handle
+    cluster.start_processes("gateway-1")
+    wait_for_export(uri).shutdown()
+    cluster.run_kobalt("volume", "detach", "disk")
+    assert cluster.attach_volume("disk") == uri

@@ -359,7 +359,10 @@ Result<proto::ExportInfo> ExportTable::serve_export(Attach& attach, proto::Local
     if (is_new) {
       exports_.erase(attach.key);
     }
-    return forward_error(started);
+    // The code tells ExportReconciler that this machine is the cause.
+    return attach.request.mode() == proto::ATTACH_RESUME
+               ? make_error(ErrorCode::kIoError, "{}", started.error().message)
+               : forward_error(started);
   }
   entry->start_checkpoints(context_.cluster_id, options_.identity.lock_id());
   spdlog::info("volume {}: serving", attach.target.name());
@@ -397,12 +400,14 @@ void ExportTable::schedule_tcp_retry() {
   });
 }
 
-void ExportTable::detach_export(const ExportKey& key, Callback<void> callback) {
+void ExportTable::detach_export(const ExportKey& key, const std::string& peer_name,
+                                Callback<void> callback) {
   Export& entry = *exports_.at(key);
   proto::CloseExportRequest request;
   request.set_volume_id(key.volume_id);
   request.set_volume_name(entry.get_state().name());
   *request.mutable_gateway() = options_.identity;
+  request.set_peer_name(peer_name);
   *request.mutable_clients() = entry.stop_serving();
   if (key.snapshot_layer) {
     monitors_.call_method(
@@ -419,13 +424,16 @@ void ExportTable::detach_export(const ExportKey& key, Callback<void> callback) {
   }
   monitors_.call_method(
       kCloseExport, request, kGatewayRequestTimeout,
-      [this, key, callback = std::move(callback)](Result<proto::CloseExportReply> reply) mutable {
+      [this, key, has_peer = !peer_name.empty(),
+       callback = std::move(callback)](Result<proto::CloseExportReply> reply) mutable {
         // The monitors hide a volume from a restricted gateway that has lost it.
         if (get_error_code(reply) == ErrorCode::kNotFound) {
           reply = proto::CloseExportReply();
         }
         if (reply && reply->is_member()) {
           detach_volume(key, std::move(callback));
+        } else if (!reply && has_peer) {
+          cancel_detach(key, reply.error(), std::move(callback));
         } else {
           callback(reply.map([&](const auto& /*reply*/) { remove_export(key, false); }));
         }
@@ -447,6 +455,18 @@ void ExportTable::detach_volume(const ExportKey& key, Callback<void> callback) {
           completion(std::move(result));
         });
   });
+}
+
+void ExportTable::cancel_detach(const ExportKey& key, Error error, Callback<void> callback) {
+  Export& entry = *exports_.at(key);
+  entry.get_volume().set_attach_paused(false);
+  entry.wait_for_final_writes(
+      [this, key, error = std::move(error), callback = std::move(callback)]() mutable {
+        spdlog::warn("volume {}: not detached: {}", exports_.at(key)->get_state().name(),
+                     error.message);
+        exports_.erase(key);
+        callback(tl::unexpected(std::move(error)));
+      });
 }
 
 void ExportTable::remove_export(ExportKey key, bool is_detached) {

@@ -35,7 +35,9 @@ class ExportTable {
   void drop_unconfirmed_export(const ExportKey& key);
 
   /// Stops serving an export of this table and detaches it. May be called again after a failure.
-  void detach_export(const ExportKey& key, Callback<void> callback);
+  /// `peer_name` is empty, or as in CloseExportRequest. If the monitors then do not confirm the
+  /// close, the export ends as in a crash, and the caller can resume it.
+  void detach_export(const ExportKey& key, const std::string& peer_name, Callback<void> callback);
 
   /// See Export::check_unused.
   [[nodiscard]] Result<void> check_unused(const ExportKey& key) const {
@@ -106,6 +108,7 @@ class ExportTable {
   /// Retries the TCP listeners whose address was in use when their export was resumed.
   void schedule_tcp_retry();
   void detach_volume(const ExportKey& key, Callback<void> callback);
+  void cancel_detach(const ExportKey& key, Error error, Callback<void> callback);
   void remove_export(ExportKey key, bool is_detached);
   /// Returns null unless the export exists and is serving.
   [[nodiscard]] Export* find_serving_export(const ExportKey& key) const;

@@ -26,6 +26,7 @@ class GatewayHost {
   virtual Result<void> save_export(const proto::LocalExport& state) = 0;
   virtual void remove_export(const proto::LocalExport& state) = 0;
   [[nodiscard]] virtual std::vector<proto::LocalExport> list_snapshot_exports() const = 0;
+  [[nodiscard]] virtual std::vector<proto::LocalExport> list_volume_exports() const { return {}; }
 
   // Rule R14.
 

@@ -12,7 +12,7 @@
 
 #include "base/byte_codec.h"
 #include "gateway/exports/client_ledger.h"
-#include "gateway/nbd/nbd_protocol.h"
+#include "gateway/nbd/nbd_request.h"
 #include "io/descriptor_passing.h"
 #include "io/socket_address.h"
 #include "io/socket_stream.h"
@@ -59,6 +59,25 @@ bool has_ended(const SuspendedConnection& connection) {
   return session.export_state().record().protocol() != proto::PROTOCOL_NBD ||
          (session.output().empty() &&
           session.input().size() + unread_bytes <= nbd::kRequestHeaderBytes);
+}
+
+/// Returns whether the only request of an NBD client is its disconnect.
+bool has_only_disconnect(const SuspendedConnection& connection) {
+  const proto::NbdSession& session = connection.session;
+  if (session.export_state().record().protocol() != proto::PROTOCOL_NBD || session.is_listener() ||
+      !session.output().empty() || session.reply_prefix_bytes() > 0 ||
+      session.input().size() > nbd::kRequestHeaderBytes) {
+    return false;
+  }
+  std::array<char, nbd::kRequestHeaderBytes> unread{};
+  const ssize_t unread_bytes =
+      ::recv(connection.socket.get_number(), unread.data(), unread.size(), MSG_PEEK | MSG_DONTWAIT);
+  const std::string input =
+      session.input() + std::string(unread.data(), std::max<ssize_t>(unread_bytes, 0));
+  return input.size() == nbd::kRequestHeaderBytes &&
+         nbd::decode_request(to_byte_span(input))
+             .map([](const auto& request) { return request.command == nbd::Command::kDisconnect; })
+             .value_or(false);
 }
 
 std::vector<int> list_descriptors(const SuspendedConnection& connection) {
@@ -159,13 +178,22 @@ void ConnectionHandoff::serve_successor(int listener, const std::string& control
 }
 
 bool ConnectionHandoff::wait_for_successor(int listener, const std::string& control_path) const {
+  // The successor records these disconnects, so that the volume can keep its address.
+  bool has_disconnect = false;
   for (int count = 0; count < kMaxPollCount; ++count) {
     pollfd request{.fd = listener, .events = POLLIN};
     if (::poll(&request, 1, kPollIntervalMilliseconds) > 0) {
       return true;
     }
+    for (const SuspendedConnection& connection : connections_) {
+      // The client waits for the end of the stream.
+      if (has_only_disconnect(connection)) {
+        has_disconnect |= !has_ended(connection);
+        ::shutdown(connection.socket.get_number(), SHUT_WR);
+      }
+    }
     if (::access(control_path.c_str(), F_OK) == 0 || ::access(path_.c_str(), F_OK) != 0 ||
-        std::ranges::all_of(connections_, has_ended)) {
+        (!has_disconnect && std::ranges::all_of(connections_, has_ended))) {
       break;
     }
   }

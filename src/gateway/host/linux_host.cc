@@ -15,6 +15,7 @@
 
 #include "config/process_stat.h"
 #include "config/text_file.h"
+#include "gateway/host/state_file.h"
 #include "io/file_descriptor.h"
 #include "io/file_system.h"
 #include "protocol/messages/gateway_methods.h"
@@ -35,6 +36,20 @@ std::optional<State> read_state(const std::filesystem::path& path) {
   const Result<std::string> bytes = read_text_file(path);
   State state;
   return bytes && state.ParseFromString(*bytes) ? std::optional(state) : std::nullopt;
+}
+
+std::vector<proto::LocalExport> read_states(const std::filesystem::path& directory,
+                                            const char* extension) {
+  std::vector<proto::LocalExport> states;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    const std::optional<proto::LocalExport> state =
+        entry.path().extension() == extension ? read_state(entry.path()) : std::nullopt;
+    if (state) {
+      states.push_back(*state);
+    }
+  }
+  return states;
 }
 
 std::optional<proto::ExportCheckpoint> read_checkpoint(const std::filesystem::path& path) {
@@ -162,24 +177,19 @@ std::vector<proto::LocalExport> LinuxHost::load_foreign_exports(const ExportKey&
 }
 
 Result<void> LinuxHost::save_export(const proto::LocalExport& state) {
-  return write_text_file(get_state_path(get_export_key(state)), state.SerializeAsString());
+  return write_state_file(get_state_path(get_export_key(state)), state.SerializeAsString());
 }
 
 void LinuxHost::remove_export(const proto::LocalExport& state) {
-  ::unlink(get_state_path(get_export_key(state)).c_str());
+  remove_state_file(get_state_path(get_export_key(state)));
 }
 
 std::vector<proto::LocalExport> LinuxHost::list_snapshot_exports() const {
-  std::vector<proto::LocalExport> states;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(state_directory_, error)) {
-    const std::optional<proto::LocalExport> state =
-        entry.path().extension() == kSnapshotExtension ? read_state(entry.path()) : std::nullopt;
-    if (state) {
-      states.push_back(*state);
-    }
-  }
-  return states;
+  return read_states(state_directory_, kSnapshotExtension);
+}
+
+std::vector<proto::LocalExport> LinuxHost::list_volume_exports() const {
+  return read_states(state_directory_, kVolumeExtension);
 }
 
 std::vector<ExportKey> LinuxHost::list_checkpoints() const {
@@ -202,11 +212,15 @@ std::optional<proto::ExportCheckpoint> LinuxHost::load_checkpoint(const ExportKe
 
 Result<void> LinuxHost::save_checkpoint(const ExportKey& key,
                                         const proto::ExportCheckpoint& checkpoint) {
-  Result<void> saved = get_checkpoint_file(key).write_content(checkpoint.SerializeAsString());
-  if (!saved) {
-    remove_checkpoint(key);
-  }
-  return saved;
+  const auto write_or_remove = [&] {
+    Result<void> saved = get_checkpoint_file(key).write_content(checkpoint.SerializeAsString());
+    if (!saved) {
+      remove_checkpoint(key);
+    }
+    return saved;
+  };
+  // On a full file system, the second attempt has the space of the removed file.
+  return write_or_remove() ? Result<void>() : write_or_remove();
 }
 
 void LinuxHost::remove_checkpoint(const ExportKey& key) {
@@ -233,11 +247,11 @@ void LinuxHost::save_server_addresses(const proto::ServerAddresses& addresses) {
   }
   address_rank_ = rank;
   if (const Result<void> saved =
-          write_text_file(state_directory_ / kAddressFileName, addresses.SerializeAsString());
+          write_state_file(state_directory_ / kAddressFileName, addresses.SerializeAsString());
       !saved) {
     spdlog::warn("the servers' addresses are not saved: {}", saved.error().message);
     // The earlier file may be from before a recovery.
-    ::unlink((state_directory_ / kAddressFileName).c_str());
+    remove_state_file(state_directory_ / kAddressFileName);
   }
 }
 

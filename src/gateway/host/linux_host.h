@@ -31,6 +31,7 @@ class LinuxHost final : public GatewayHost {
   Result<void> save_export(const proto::LocalExport& state) override;
   void remove_export(const proto::LocalExport& state) override;
   [[nodiscard]] std::vector<proto::LocalExport> list_snapshot_exports() const override;
+  [[nodiscard]] std::vector<proto::LocalExport> list_volume_exports() const override;
   [[nodiscard]] std::vector<ExportKey> list_checkpoints() const override;
   [[nodiscard]] std::optional<proto::ExportCheckpoint> load_checkpoint(
       const ExportKey& key) const override;

@@ -16,6 +16,7 @@ namespace kobalt {
 namespace {
 
 constexpr Duration kSilenceCheckInterval = std::chrono::seconds(1);
+constexpr Duration kProbeInterval = std::chrono::milliseconds(5);
 constexpr std::uint32_t kMaxSilenceMilliseconds = 30'000;
 
 tcp_info read_tcp_info(int socket) {
@@ -92,8 +93,8 @@ FileDescriptor duplicate_socket(const SocketStream& stream) {
 }  // namespace
 
 NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resources,
-                                 Buffer receive_buffer, proto::LocalExport state, Volume& volume,
-                                 ClientGate& gate)
+                                 libvirt::VirshPool& virsh_pool, Buffer receive_buffer,
+                                 proto::LocalExport state, Volume& volume, ClientGate& gate)
     : loop_(loop),
       handoff_(resources.handoff),
       keeper_(resources.keeper),
@@ -110,9 +111,11 @@ NbdSocketServer::NbdSocketServer(LinuxEventLoop& loop, ServerResources& resource
                      guest_watcher_->handle_connection(client);
                    }
                  }),
-      silence_timer_(loop) {
+      silence_timer_(loop),
+      probe_timer_(loop) {
   if (resources.watches_guests) {
-    guest_watcher_.emplace(loop, state_, server_, volume, gate, [this] { keep_listener(); });
+    guest_watcher_.emplace(loop, virsh_pool, state_, server_, volume, gate,
+                           [this] { keep_listener(); });
   }
   state_.clear_clients();
   std::vector<nbd::SavedConnection> saved_connections;
@@ -190,12 +193,23 @@ void NbdSocketServer::close_listeners() {
 }
 
 void NbdSocketServer::schedule_silence_check() {
-  if (!silence_timer_.is_pending() &&
-      std::ranges::any_of(server_.get_connections(), &nbd::Connection::is_tcp)) {
+  if (!std::ranges::any_of(server_.get_connections(), &nbd::Connection::is_tcp)) {
+    return;
+  }
+  if (!probe_timer_.is_pending()) {
+    probe_timer_.start({}, [this] { probe_clients(); });
+  }
+  if (!silence_timer_.is_pending()) {
     silence_timer_.start(kSilenceCheckInterval, [this] {
       server_.remove_connections_if(has_client_vanished);
       schedule_silence_check();
     });
+  }
+}
+
+void NbdSocketServer::probe_clients() {
+  if (server_.probe_after_migration()) {
+    probe_timer_.start(kProbeInterval, [this] { probe_clients(); });
   }
 }
 

@@ -13,8 +13,9 @@ namespace kobalt {
 class NbdSocketServer final : public ExportServer {
  public:
   /// All servers of a loop may share `receive_buffer`, of nbd::kReceiveBufferBytes.
-  NbdSocketServer(LinuxEventLoop& loop, ServerResources& resources, Buffer receive_buffer,
-                  proto::LocalExport state, Volume& volume, ClientGate& gate);
+  NbdSocketServer(LinuxEventLoop& loop, ServerResources& resources, libvirt::VirshPool& virsh_pool,
+                  Buffer receive_buffer, proto::LocalExport state, Volume& volume,
+                  ClientGate& gate);
   ~NbdSocketServer() override;
 
   Result<void> listen_on_socket(const std::string& path) override;
@@ -26,8 +27,10 @@ class NbdSocketServer final : public ExportServer {
 
  private:
   std::unique_ptr<SocketStream> make_stream(FileDescriptor socket, const proto::ClientId& client);
-  /// Closes the connections of vanished clients, periodically while a TCP connection exists.
+  /// Closes the connections of vanished clients, and probes the others after a migration,
+  /// periodically while a TCP connection exists.
   void schedule_silence_check();
+  void probe_clients();
   /// Keeps the Unix socket listening after a crash. A QEMU whose connection is refused would try
   /// again only after 1 s, and then at doubling intervals.
   void keep_listener();
@@ -45,6 +48,7 @@ class NbdSocketServer final : public ExportServer {
   /// Set while the keeper has a copy of the listener.
   Task kept_listener_removal_;
   Timer silence_timer_;
+  Timer probe_timer_;
   std::optional<libvirt::GuestWatcher> guest_watcher_;
   bool is_suspended_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include "gateway/exports/export_server.h"
 #include "gateway/host/server_resources.h"
+#include "gateway/libvirt/virsh.h"
 #include "io/linux_event_loop.h"
 
 namespace kobalt {
@@ -22,6 +23,7 @@ class SocketServerFactory final : public ExportServerFactory {
   ServerResources& resources_;
   /// Shared by all NBD connections of the thread.
   Buffer receive_buffer_;
+  libvirt::VirshPool virsh_pool_;
 };
 
 }  // namespace kobalt

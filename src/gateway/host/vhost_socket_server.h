@@ -1,7 +1,13 @@
 #pragma once
 
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "gateway/host/guest_migration.h"
 #include "gateway/host/server_resources.h"
 #include "gateway/host/socket_listeners.h"
+#include "gateway/libvirt/device_restarter.h"
 #include "gateway/vhost_user/server.h"
 #include "protocol/messages/export_address.h"
 
@@ -13,24 +19,42 @@ namespace kobalt {
 class VhostSocketServer final : public ExportServer {
  public:
   VhostSocketServer(LinuxEventLoop& loop, ServerResources& resources,
-                    const proto::LocalExport& state, Volume& volume, ClientGate& gate)
-      : handoff_(resources.handoff),
+                    libvirt::VirshPool& virsh_pool, const proto::LocalExport& state, Volume& volume,
+                    ClientGate& gate)
+      : loop_(loop),
+        virsh_pool_(virsh_pool),
+        watches_guests_(resources.watches_guests),
+        handoff_(resources.handoff),
         keeper_(resources.keeper),
         state_(state),
+        inherited_clients_(state.clients()),
         server_(loop, volume, gate, {state.name(), get_serial(state)}, resources.request_memory),
         listeners_(loop, resources.socket_group,
-                   std::bind_front(&vhost_user::Server::accept_connection, &server_)) {
+                   [this](FileDescriptor socket, const proto::ClientId& client) {
+                     server_.accept_connection(std::move(socket), client);
+                     watch_for_silence(client);
+                   }),
+        listen_timer_(loop) {
     state_.clear_clients();
     server_.set_idle_handler(std::bind_front(&VhostSocketServer::keep_connection, this));
     for (SuspendedConnection& connection : handoff_.take_connections(state_)) {
       server_.resume_connection({std::move(connection.socket),
                                  std::move(connection.back_end_channel),
-                                 connection.session.client(), connection.session.output()});
+                                 connection.session.client(), connection.session.output(),
+                                 connection.session.is_silent()});
+      watch_for_silence(connection.session.client());
     }
   }
 
   Result<void> listen_on_socket(const std::string& path) override {
-    return listeners_.listen_on_socket(path);
+    // QEMU 7.2 accepts a migration while it is disconnected, and crashes if it connects during it.
+    if (!has_migrating_guest(inherited_clients_)) {
+      return listeners_.listen_on_socket(path);
+    }
+    spdlog::warn("volume {}: not listening until its guest's migration or save has ended",
+                 state_.name());
+    listen_after_migration(path);
+    return {};
   }
   /// apply_export_settings allows no TCP address with this protocol.
   Result<void> listen_on_tcp(const std::string& /*address*/,
@@ -38,6 +62,8 @@ class VhostSocketServer final : public ExportServer {
     return {};
   }
   void stop_serving() override {
+    listen_timer_.cancel();
+    restarters_.clear();
     listeners_.close_listeners();
     server_.close_connections();
   }
@@ -47,10 +73,31 @@ class VhostSocketServer final : public ExportServer {
   }
 
  private:
+  static constexpr Duration kMigrationPollInterval = std::chrono::milliseconds(250);
+
   /// A snapshot's access token derives from its identity, and distinguishes it from its volume.
   static std::string get_serial(const proto::LocalExport& state) {
     return format_disk_serial(state.has_snapshot_layer() ? state.access_token()
                                                          : state.volume_id());
+  }
+
+  void listen_after_migration(const std::string& path) {
+    listen_timer_.start(kMigrationPollInterval, [this, path] {
+      if (has_migrating_guest(inherited_clients_) || !listeners_.listen_on_socket(path)) {
+        listen_after_migration(path);
+      }
+    });
+  }
+
+  void watch_for_silence(const proto::ClientId& client) {
+    const std::uint32_t pid = client.process().pid();
+    std::erase_if(restarters_, [&](const auto& entry) {
+      return entry.first == pid || !server_.has_silent_connection(entry.first);
+    });
+    if (watches_guests_ && pid != 0) {
+      restarters_.try_emplace(pid, loop_, virsh_pool_, pid, state_.name(),
+                              [this, pid] { return server_.has_silent_connection(pid); });
+    }
   }
 
   Task keep_connection(vhost_user::IdleConnection idle) {
@@ -58,6 +105,7 @@ class VhostSocketServer final : public ExportServer {
     *connection.session.mutable_export_state() = state_;
     *connection.session.mutable_client() = idle.client;
     connection.session.set_output(std::move(idle.pending_reply));
+    connection.session.set_is_silent(idle.is_silent);
     keeper_.add_connection(connection);
     return [this, connection = std::move(connection)]() mutable {
       // The keeper's child may have failed, or have received the same signal.
@@ -69,12 +117,19 @@ class VhostSocketServer final : public ExportServer {
     };
   }
 
+  EventLoop& loop_;
+  libvirt::VirshPool& virsh_pool_;
+  bool watches_guests_;
   ConnectionHandoff& handoff_;
   ConnectionKeeper& keeper_;
   bool is_suspended_ = false;
   proto::LocalExport state_;
+  proto::ClientRecords inherited_clients_;
   vhost_user::Server server_;
   SocketListeners listeners_;
+  Timer listen_timer_;
+  /// By pid.
+  std::map<std::uint32_t, libvirt::DeviceRestarter> restarters_;
 };
 
 }  // namespace kobalt

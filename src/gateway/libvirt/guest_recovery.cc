@@ -4,22 +4,17 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
-#include <chrono>
-#include <cstdlib>
 #include <vector>
 
 #include "config/text_file.h"
-#include "io/child_process.h"
+#include "gateway/libvirt/virsh.h"
 
 namespace kobalt::libvirt {
 namespace {
 
 using NextStep = GuestRecovery::NextStep;
 
-/// libvirt itself waits 30 s for a domain's other job.
-constexpr std::chrono::seconds kVirshTimeout{60};
 /// QEMU reconnects with its third request. An error that outlasts these resumes has another cause.
 constexpr int kMaxResumeCount = 4;
 constexpr int kMaxFastTriggerCount = 6;
@@ -47,7 +42,7 @@ GuestRecovery::GuestRecovery(std::uint32_t pid, std::string volume_name, std::st
       stop_token_(std::move(stop_token)) {}
 
 Result<NextStep> GuestRecovery::run_pass(ConnectionState connection,
-                                         std::uint64_t volume_size_bytes) {
+                                         std::uint64_t volume_size_bytes, bool may_be_fenced) {
   if (const Result<void> loaded = disk_ ? Result<void>() : load_disk(); !loaded || !disk_) {
     return loaded.map([] { return NextStep::kFinish; });
   }
@@ -61,7 +56,7 @@ Result<NextStep> GuestRecovery::run_pass(ConnectionState connection,
       connection == ConnectionState::kMissing || connection == ConnectionState::kUnused;
   if (absl::StrContains(*status, "\npaused (I/O error)")) {
     if (absl::StrContains("\n" + *status, "\n" + disk_->target + ": ")) {
-      return resume_guest(connection);
+      return resume_guest(connection, may_be_fenced);
     }
     // Another disk has paused the guest, and may be fenced or full.
     return needs_reconnect ? trigger_reconnect() : NextStep::kRepeatLater;
@@ -77,12 +72,15 @@ Result<NextStep> GuestRecovery::run_pass(ConnectionState connection,
 }
 
 // QEMU 7.2 never clears a disk's error status, so only a resume shows whether the error has ended.
-Result<NextStep> GuestRecovery::resume_guest(ConnectionState connection) {
+Result<NextStep> GuestRecovery::resume_guest(ConnectionState connection, bool may_be_fenced) {
   const bool is_missing = connection == ConnectionState::kMissing;
   int& count = is_missing ? disconnected_resume_count_ : connected_resume_count_;
   if (count == kMaxResumeCount) {
     // The failed requests may all be those of another disk.
     return is_missing ? trigger_reconnect() : NextStep::kRepeatLater;
+  }
+  if (may_be_fenced) {
+    return NextStep::kCheckFence;
   }
   if (disconnected_resume_count_ + connected_resume_count_ == 0) {
     spdlog::info("volume {}: resuming domain {}", volume_name_, uuid_);
@@ -153,26 +151,8 @@ Result<void> GuestRecovery::load_disk() {
   });
 }
 
-Result<std::string> GuestRecovery::run_virsh(std::string commands) const {
-  const char* uri = std::getenv("LIBVIRT_DEFAULT_URI");
-  if (uri == nullptr) {
-    uri = ::geteuid() == 0 ? "qemu:///system" : "qemu:///session";
-  }
-  const auto deadline = std::chrono::steady_clock::now() + kVirshTimeout;
-  const auto check_progress = [&]() -> Result<void> {
-    if (stop_token_.stop_requested() || std::chrono::steady_clock::now() > deadline) {
-      return make_error(ErrorCode::kUnavailable, "`virsh {}` has not ended", commands);
-    }
-    return {};
-  };
-  Result<ProgramOutcome> outcome =
-      run_program({"env", "LC_ALL=C", "LIBVIRT_AUTOSTART=0", "virsh", "--connect", uri, commands},
-                  check_progress);
-  if (outcome && outcome->exit_status != 0) {
-    return make_error(ErrorCode::kUnavailable, "`virsh {}` failed: {}", commands,
-                      outcome->error_output);
-  }
-  return outcome.map([](ProgramOutcome& succeeded) { return std::move(succeeded.output); });
+Result<std::string> GuestRecovery::run_virsh(const std::string& commands) const {
+  return libvirt::run_virsh(commands, stop_token_);
 }
 
 }  // namespace kobalt::libvirt

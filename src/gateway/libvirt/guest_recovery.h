@@ -31,23 +31,31 @@ std::optional<std::string> read_domain_uuid(std::uint32_t pid);
 /// Each pass decides from the guest's present state, so another gateway process can continue.
 class GuestRecovery {
  public:
-  enum class NextStep : std::uint8_t { kFinish, kRepeat, kRepeatLater, kCloseConnection };
+  enum class NextStep : std::uint8_t {
+    kFinish,
+    kRepeat,
+    kRepeatLater,
+    kCloseConnection,
+    kCheckFence
+  };
 
   /// `stop_token` ends a running virsh.
   GuestRecovery(std::uint32_t pid, std::string volume_name, std::string socket_name,
                 std::stop_token stop_token);
 
-  /// Blocks while it runs virsh. Finishes at once unless libvirt has started the process.
-  Result<NextStep> run_pass(ConnectionState connection, std::uint64_t volume_size_bytes);
+  /// Blocks while it runs virsh. Finishes at once unless libvirt has started the process. If
+  /// the volume `may_be_fenced`, it returns kCheckFence instead of resuming the guest.
+  Result<NextStep> run_pass(ConnectionState connection, std::uint64_t volume_size_bytes,
+                            bool may_be_fenced);
 
  private:
-  Result<NextStep> resume_guest(ConnectionState connection);
+  Result<NextStep> resume_guest(ConnectionState connection, bool may_be_fenced);
   Result<NextStep> trigger_reconnect();
   Result<NextStep> check_safe_disconnect();
   Result<NextStep> grow_disk(std::uint64_t size_bytes);
   /// Replaces `disk_`, which stays empty if the guest has no disk on the export.
   Result<void> load_disk();
-  Result<std::string> run_virsh(std::string commands) const;
+  Result<std::string> run_virsh(const std::string& commands) const;
 
   std::uint32_t pid_;
   std::string volume_name_;

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <utility>
 
+#include "client/state/attachment_state.h"
 #include "protocol/messages/export_address.h"
 
 namespace kobalt::libvirt {
@@ -18,12 +19,17 @@ constexpr Duration kIdleDelay = std::chrono::seconds(1);
 /// The delay grows by this much with each consecutive failure.
 constexpr Duration kRetryDelayStep = std::chrono::milliseconds(100);
 constexpr int kMaxRetryStepCount = 100;
+/// The timeout grows by this much with each consecutive check.
+constexpr Duration kFenceCheckTimeoutStep = std::chrono::milliseconds(500);
+constexpr std::uint32_t kMaxFenceCheckStepCount = 10;
 
 }  // namespace
 
-GuestWatcher::GuestWatcher(EventLoop& loop, const proto::LocalExport& state, nbd::Server& server,
-                           Volume& volume, const ClientGate& gate, Task guest_handler)
+GuestWatcher::GuestWatcher(EventLoop& loop, VirshPool& pool, const proto::LocalExport& state,
+                           nbd::Server& server, Volume& volume, const ClientGate& gate,
+                           Task guest_handler)
     : loop_(loop),
+      pool_(pool),
       server_(server),
       volume_(volume),
       gate_(gate),
@@ -90,12 +96,32 @@ void GuestWatcher::start_pass(Watch& watch) {
   watch.has_connected = false;
   const auto step = std::make_shared<Result<NextStep>>();
   const std::uint64_t size_bytes = volume_.get_size_bytes();
-  loop_.run_in_background(
-      [step, size_bytes, recovery = watch.recovery, connection = get_connection_state(pid)] {
-        *step = recovery->run_pass(connection, size_bytes);
+  watch.fence_check.reset();
+  const bool may_be_fenced =
+      !std::exchange(watch.is_fence_excluded, false) && volume_.may_be_fenced();
+  pool_.submit_work(
+      pid,
+      [step, size_bytes, may_be_fenced, recovery = watch.recovery,
+       connection = get_connection_state(pid)] {
+        *step = recovery->run_pass(connection, size_bytes, may_be_fenced);
       },
       watch.lifetime.guard(
           [this, &watch, step, size_bytes] { finish_pass(watch, size_bytes, *step); }));
+}
+
+void GuestWatcher::check_fence(Watch& watch) {
+  // The last check's chunk may have no quorum.
+  checked_chunk_index_ += watch.fence_check_count > 0 ? 1 : 0;
+  checked_chunk_index_ %= count_chunks(volume_.get_size_bytes());
+  watch.fence_check_count = std::min(watch.fence_check_count + 1, kMaxFenceCheckStepCount);
+  watch.timer.start(watch.fence_check_count * kFenceCheckTimeoutStep,
+                    [this, &watch] { start_pass(watch); });
+  watch.fence_check.emplace(server_.get_executor(), checked_chunk_index_ * kChunkBytes,
+                            [this, &watch] {
+                              watch.is_fence_excluded = true;
+                              watch.fence_check_count = 0;
+                              watch.timer.start({}, [this, &watch] { start_pass(watch); });
+                            });
 }
 
 void GuestWatcher::finish_pass(Watch& watch, std::uint64_t size_bytes,
@@ -108,6 +134,10 @@ void GuestWatcher::finish_pass(Watch& watch, std::uint64_t size_bytes,
   }
   if (step == NextStep::kFinish && size_bytes == volume_.get_size_bytes()) {
     watches_.erase(pid);
+    return;
+  }
+  if (step == NextStep::kCheckFence && volume_.may_be_fenced()) {
+    check_fence(watch);
     return;
   }
   if (step == NextStep::kCloseConnection) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "gateway/nbd/nbd_codec.h"
@@ -11,6 +12,8 @@ namespace kobalt::nbd {
 namespace {
 
 constexpr std::size_t kMaxUnsentHandshakeBytes = 16U << 10;
+/// The other bytes of the next reply's prefix are left to the probes of a write.
+constexpr std::uint32_t kMaxIdleProbeCount = 2;
 
 std::size_t get_reply_cost_bytes(const Result<GuestReply>& reply) {
   // Covers an error's message, and the rest of the blocks that unaligned data belongs to.
@@ -18,18 +21,18 @@ std::size_t get_reply_cost_bytes(const Result<GuestReply>& reply) {
   return kOverheadBytes + (reply ? reply->data.size() + std::span(reply->extents).size_bytes() : 0);
 }
 
-}  // namespace
-
-std::optional<std::deque<ByteRange>> find_final_writes(ByteSpan input) {
-  std::deque<ByteRange> writes;
-  for (std::size_t offset_bytes = 0; offset_bytes + kRequestHeaderBytes <= input.size();) {
+/// Advances `offset_bytes` over the requests in `input`, and adds their writes to `writes`. Returns
+/// whether it has reached NBD_CMD_DISC. After an invalid header, the offset exceeds any input.
+bool skip_to_disconnect(ByteSpan input, std::size_t& offset_bytes, std::deque<ByteRange>& writes) {
+  while (offset_bytes + kRequestHeaderBytes <= input.size()) {
     const Result<Request> request =
         decode_request(input.subspan(offset_bytes, kRequestHeaderBytes));
     if (!request) {
+      offset_bytes = std::numeric_limits<std::ptrdiff_t>::max();
       break;
     }
     if (request->command == Command::kDisconnect) {
-      return writes;
+      return true;
     }
     if (request->is_mutation()) {
       writes.push_back({request->offset_bytes, request->size_bytes});
@@ -37,7 +40,16 @@ std::optional<std::deque<ByteRange>> find_final_writes(ByteSpan input) {
     offset_bytes +=
         kRequestHeaderBytes + (request->command == Command::kWrite ? request->size_bytes : 0);
   }
-  return std::nullopt;
+  return false;
+}
+
+}  // namespace
+
+std::optional<std::deque<ByteRange>> find_final_writes(ByteSpan input) {
+  std::deque<ByteRange> writes;
+  std::size_t offset_bytes = 0;
+  return skip_to_disconnect(input, offset_bytes, writes) ? std::optional(std::move(writes))
+                                                         : std::nullopt;
 }
 
 Connection::Connection(EventLoop& loop, std::unique_ptr<Stream> stream, proto::ClientId client,
@@ -97,6 +109,7 @@ void Connection::restore_session(const proto::NbdSession& session, WriteLog* wri
 }
 
 void Connection::accept_final_input(ByteSpan unread_input) {
+  input_ticket_ = 0;
   backlog_.insert(backlog_.end(), unread_input.begin(), unread_input.end());
   scan_for_disconnect();
   if (has_disconnected_) {
@@ -196,6 +209,26 @@ void Connection::scan_for_disconnect() {
   }
 }
 
+// No input is parsed during a drain, so the offset stays valid.
+void Connection::scan_drained_input() {
+  const std::size_t parsed_bytes = header_.size() + payload_.size() - missing_bytes_.size();
+  std::deque<ByteRange> writes;
+  bool has_disconnect = false;
+  if (scanned_bytes_ < parsed_bytes) {
+    std::string input;
+    append_unparsed_input(input);
+    has_disconnect = skip_to_disconnect(to_byte_span(input), scanned_bytes_, writes);
+  } else {
+    std::size_t offset_bytes = scanned_bytes_ - parsed_bytes;
+    has_disconnect =
+        skip_to_disconnect(ByteSpan(backlog_).subspan(backlog_offset_bytes_), offset_bytes, writes);
+    scanned_bytes_ = parsed_bytes + offset_bytes;
+  }
+  if (has_disconnect) {
+    scan_for_disconnect();
+  }
+}
+
 bool Connection::has_final_write(ByteRange range) const {
   const auto overlaps_range = [&](ByteRange write) { return has_overlap(write, range); };
   if (state_ == State::kAwaitingProbe &&
@@ -228,10 +261,36 @@ bool Connection::has_other_writer_since_close() const {
 }
 
 void Connection::update_open_generation() {
-  if (const Generation generation = executor_.get_volume().get_generation();
-      generation != open_generation_ && !is_tcp() && !stream_->is_peer_closed()) {
+  const Generation generation = executor_.get_volume().get_generation();
+  if (generation == open_generation_) {
+    return;
+  }
+  if (is_tcp()) {
+    probe_after_migration();
+  } else if (!stream_->is_peer_closed()) {
     open_generation_ = generation;
   }
+}
+
+bool Connection::probe_after_migration() {
+  const Volume& volume = executor_.get_volume();
+  if (!probe_.is_enabled() || drops_replies_ || volume.is_fenced()) {
+    return false;
+  }
+  const Generation generation = volume.get_generation();
+  if (volume.is_migrating() || volume.has_other_writer_since(generation)) {
+    return true;
+  }
+  const bool may_send = is_admitted() && state_ != State::kFailed && !has_peer_closed_ &&
+                        !has_disconnected_ && !is_suspended_ &&
+                        writer_.get_prefix_bytes() < kMaxIdleProbeCount;
+  if (!has_other_writer_since_close() || !(may_send || probe_.has_probed(generation))) {
+    return false;
+  }
+  if (probe_.confirm_generation(generation, writer_) == LivenessProbe::Outcome::kConfirmed) {
+    open_generation_ = generation;
+  }
+  return open_generation_ != generation;
 }
 
 bool Connection::are_repeated_writes_stale() const {
@@ -280,6 +339,11 @@ void Connection::fail_unconfirmed_client() {
 }
 
 void Connection::handle_bytes(ByteSpan bytes) {
+  input_ticket_ = 0;
+  // The acknowledgement cannot be read once the stream has closed.
+  if (probe_.is_pending()) {
+    update_open_generation();
+  }
   if (backlog_.empty()) {
     consume_bytes(bytes);
   }
@@ -436,6 +500,11 @@ void Connection::handle_request_header() {
     has_disconnected_ = true;
     // The client may shut down its sending side now, which must not discard the pending replies.
     stream_->set_receive_paused(true);
+    // A client reports an error if the stream ends inside a reply, which a probe has begun.
+    if (writer_.get_prefix_bytes() > 0 && executing_bytes_ == 0 && !drops_replies_) {
+      record_reply(0, 0);
+      writer_.send_success(*request);
+    }
   } else {
     request_ = *request;
     is_in_use_ = true;
@@ -451,7 +520,7 @@ bool Connection::charge_request() {
   // A write that another connection repeats after this one could revert it.
   const bool must_wait = !has_repeated_requests() &&
                          ((block_request.is_mutation() && owner_.has_repeated_requests()) ||
-                          owner_.must_wait_for_predecessor(*this, range));
+                          owner_.must_wait_for_predecessor(*this, range, input_ticket_));
   if (owner_.has_draining_connection() || must_wait ||
       !executor_.get_memory().try_charge(cost_bytes)) {
     memory_timer_.schedule_retry([this] { resume_input(); });
@@ -629,7 +698,7 @@ void Connection::resume_input() {
     start_logged_writes();
   }
   if (is_draining_input()) {
-    scan_for_disconnect();
+    scan_drained_input();
     stream_->set_receive_paused(has_disconnected_ || is_suspended_);
   }
   ByteSpan input = ByteSpan(backlog_).subspan(backlog_offset_bytes_);

@@ -47,8 +47,10 @@ class ConnectionOwner {
   virtual void poll_peer_closes() = 0;
   /// Makes the connection the successor of all whose closes were recorded earlier.
   virtual void record_peer_close(const Connection& connection) = 0;
-  /// Returns whether Connection::has_final_write holds for a predecessor of `connection`.
-  virtual bool must_wait_for_predecessor(const Connection& connection, ByteRange range) = 0;
+  /// Returns whether Connection::has_final_write holds for a predecessor of `connection`. If so, it
+  /// sets `input_ticket`, unless that is nonzero. See LivenessProbe::has_outlived_ticket.
+  virtual bool must_wait_for_predecessor(const Connection& connection, ByteRange range,
+                                         std::uint64_t& input_ticket) = 0;
   /// Calls Connection::mark_overlapped_writes on each connection. Returns whether any marked one.
   virtual bool mark_overlapped_writes(ByteRange range) = 0;
   /// Calls Connection::record_unix_request on each connection.
@@ -100,8 +102,11 @@ class Connection final : private StreamHandler, private RequestSource {
   /// Notices a close that precedes the end of the input. On TCP, a shutdown of the client's sending
   /// side counts too.
   void poll_peer_close();
-  /// Advances `open_generation_` for a client on a Unix socket.
+  /// Advances `open_generation_` if the client is known to have the connection open.
   void update_open_generation();
+  /// Probes a TCP client once a migration has ended, because its close may arrive together with its
+  /// next write. Returns whether to call this again soon.
+  bool probe_after_migration();
   [[nodiscard]] bool has_peer_closed() const { return has_peer_closed_; }
   /// Whether the rest of the input is being read, which shows if the writes must take effect.
   [[nodiscard]] bool is_draining_input() const { return has_peer_closed_ && !has_disconnected_; }
@@ -110,6 +115,11 @@ class Connection final : private StreamHandler, private RequestSource {
   /// Whether another connection's request of `range` must wait. The writes of an open TCP
   /// connection count too, because its close may be in transit.
   [[nodiscard]] bool has_final_write(ByteRange range) const;
+  /// See LivenessProbe.
+  bool has_outlived_ticket(std::uint64_t ticket, std::uint64_t last_ticket) {
+    return !has_peer_closed_ && !has_disconnected_ &&
+           probe_.has_outlived_ticket(ticket, last_ticket);
+  }
   /// From now on, a client that has disconnected and stalls loses its replies.
   void mark_awaited() { is_awaited_ = true; }
   /// Returns true only the first time.
@@ -182,6 +192,8 @@ class Connection final : private StreamHandler, private RequestSource {
   void mark_peer_closed();
   /// Sets `has_disconnected_` and `unstarted_writes_` if NBD_CMD_DISC is in the unparsed input.
   void scan_for_disconnect();
+  /// Like scan_for_disconnect, but decodes each header only once during a drain.
+  void scan_drained_input();
   /// Appends the input from the header of the first request that has not been dispatched.
   void append_unparsed_input(std::string& input) const;
   void poll_peer_closes_once();
@@ -251,6 +263,10 @@ class Connection final : private StreamHandler, private RequestSource {
   /// Bytes that arrived while a budget was exhausted. Receiving is paused while there are any.
   std::vector<std::byte> backlog_;
   std::size_t backlog_offset_bytes_ = 0;
+  /// The offset, in the unparsed input, of the first header that scan_drained_input has not seen.
+  std::size_t scanned_bytes_ = 0;
+  /// Issued after all of the input had arrived, or 0.
+  std::uint64_t input_ticket_ = 0;
 
   /// The costs of the requests from their header until their reply is sent.
   std::size_t charged_bytes_ = 0;

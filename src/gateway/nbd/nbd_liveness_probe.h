@@ -37,6 +37,24 @@ class LivenessProbe {
   }
   void mark_confirmed(Generation generation) { generation_ = generation; }
 
+  [[nodiscard]] bool has_probed(Generation generation) const { return generation_ == generation; }
+  /// As of the last poll_pending.
+  [[nodiscard]] bool is_pending() const { return is_pending_; }
+
+  /// Returns whether the client has acknowledged a byte that was transmitted after `ticket` was
+  /// issued. Tickets are issued in increasing order, up to `last_ticket`. It sends no probe.
+  bool has_outlived_ticket(std::uint64_t ticket, std::uint64_t last_ticket) {
+    const OutputProgress progress = query_output();
+    if (progress.acknowledged_bytes > ticket_offset_bytes_) {
+      outlived_ticket_ = watched_ticket_;
+    }
+    if (outlived_ticket_ == watched_ticket_ && ticket > outlived_ticket_) {
+      watched_ticket_ = last_ticket;
+      ticket_offset_bytes_ = progress.transmitted_bytes;
+    }
+    return ticket <= outlived_ticket_;
+  }
+
   /// Returns whether the last probe is still unacknowledged.
   bool poll_pending() {
     is_pending_ = is_pending_ && query_output_().acknowledged_bytes <= probe_offset_bytes_;
@@ -62,6 +80,10 @@ class LivenessProbe {
   Generation generation_ = 0;
   std::uint64_t probe_offset_bytes_ = 0;
   bool is_pending_ = false;
+  std::uint64_t outlived_ticket_ = 0;
+  /// The client has outlived it once it acknowledges the byte at `ticket_offset_bytes_`.
+  std::uint64_t watched_ticket_ = 0;
+  std::uint64_t ticket_offset_bytes_ = 0;
 };
 
 }  // namespace kobalt::nbd

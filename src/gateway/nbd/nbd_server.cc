@@ -240,17 +240,31 @@ void Server::record_peer_close(const Connection& connection) {
   connections_.splice(connections_.end(), connections_, position);
 }
 
-bool Server::must_wait_for_predecessor(const Connection& connection, ByteRange range) {
+bool Server::must_wait_for_predecessor(const Connection& connection, ByteRange range,
+                                       std::uint64_t& input_ticket) {
   for (Connection& other : connections_) {
     if (&other == &connection && connection.has_peer_closed()) {
       break;
     }
-    if (&other != &connection && other.has_final_write(range)) {
+    if (&other == &connection || !other.has_final_write(range)) {
+      continue;
+    }
+    input_ticket = input_ticket == 0 ? ++last_ticket_ : input_ticket;
+    // A request that preceded a TCP client's close need not follow its writes, which may never end.
+    if (!other.has_outlived_ticket(input_ticket, last_ticket_)) {
       other.mark_awaited();
       return true;
     }
   }
   return false;
+}
+
+bool Server::probe_after_migration() {
+  bool is_pending = false;
+  for (Connection& connection : connections_) {
+    is_pending |= connection.probe_after_migration();
+  }
+  return is_pending;
 }
 
 void Server::record_unix_request(const GuestRequest& request) {

@@ -55,6 +55,9 @@ class Server final : private ConnectionOwner {
   /// Returns how many bytes `stream` may deliver next. It bounds the input that the connections
   /// hold unparsed to 4 MiB, however many of them are waiting.
   [[nodiscard]] std::size_t get_receive_limit(const Stream& stream) const;
+  /// Calls Connection::probe_after_migration on each connection. Returns whether any has returned
+  /// true.
+  bool probe_after_migration();
   /// Sets the export names of which a new TCP client must know one.
   void set_tcp_names(std::vector<std::string> names) { tcp_names_ = std::move(names); }
 
@@ -71,12 +74,14 @@ class Server final : private ConnectionOwner {
 
   [[nodiscard]] const std::list<Connection>& get_connections() const { return connections_; }
   [[nodiscard]] const Executor& get_executor() const { return executor_; }
+  [[nodiscard]] Executor& get_executor() { return executor_; }
 
  private:
   [[nodiscard]] bool admit_connection(const Connection& connection) override;
   void poll_peer_closes() override;
   void record_peer_close(const Connection& connection) override;
-  bool must_wait_for_predecessor(const Connection& connection, ByteRange range) override;
+  bool must_wait_for_predecessor(const Connection& connection, ByteRange range,
+                                 std::uint64_t& input_ticket) override;
   bool mark_overlapped_writes(ByteRange range) override;
   void record_unix_request(const GuestRequest& request) override;
   [[nodiscard]] bool has_repeated_requests() const override;
@@ -104,6 +109,7 @@ class Server final : private ConnectionOwner {
   Executor executor_;
   /// The closed ones are in the order of their closes.
   std::list<Connection> connections_;
+  std::uint64_t last_ticket_ = 0;
   Timer process_check_timer_;
   std::vector<Task> completions_;
   Timer completion_timer_;

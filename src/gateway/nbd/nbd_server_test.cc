@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <ctime>
 #include <deque>
 #include <string>
 #include <vector>
@@ -855,6 +856,38 @@ TEST_F(NbdServerTest, TcpWriteNeedsOneProbeBesideAnyNumberOfUnixWrites) {
   acknowledged_bytes = 1;
   complete_requests();
   EXPECT_EQ(volume.contents[0], 'a');
+}
+
+TEST_F(NbdServerTest, UnixRequestWaitsForTcpWritesOnlyUntilTheirClientIsKnownToBeAlive) {
+  TestClient& local = open_session();
+  client_id.clear_process();
+  OutputProgress progress{.transmitted_bytes = 16, .acknowledged_bytes = 0};
+  resume_connections(make_saved_connection("", [&] { return progress; }));
+  clients.back().send_write(0, "a");
+  local.send_request({.command = Command::kRead, .size_bytes = 1});
+  // These bytes were transmitted before the read arrived.
+  progress = {.transmitted_bytes = 32, .acknowledged_bytes = 16};
+  scheduler.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(volume.pending_operations.size(), 1);
+  progress.acknowledged_bytes = 17;
+  scheduler.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(volume.pending_operations.size(), 2);
+}
+
+TEST_F(NbdServerTest, DrainOfAClosedConnectionTakesLinearTime) {
+  constexpr std::size_t kWriteCount = 8192;
+  TestClient& closed = open_session();
+  closed.is_closed = true;
+  open_session();
+  const std::clock_t start_time = std::clock();
+  for (std::size_t index = 0; index < kWriteCount; ++index) {
+    closed.send_write(index * kBlockBytes, std::string(kBlockBytes, 'a'));
+  }
+  // Copying the input after each delivery would move 256 GiB.
+  EXPECT_LT(std::clock() - start_time, 5 * CLOCKS_PER_SEC);
+  EXPECT_TRUE(volume.pending_operations.empty());
+  closed.send_request({.command = Command::kDisconnect});
+  EXPECT_FALSE(volume.pending_operations.empty());
 }
 
 TEST_F(NbdServerTest, TcpWriteNeedsNoProbeAfterUnixRequestsToOtherChunks) {

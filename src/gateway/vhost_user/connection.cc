@@ -45,7 +45,8 @@ bool Connection::is_peer_closed() const {
   return ::poll(&request, 1, 0) > 0;
 }
 
-Result<void> Connection::adopt_socket(FileDescriptor socket) {
+Result<void> Connection::adopt_socket(FileDescriptor socket, bool is_silent) {
+  is_silent_ = is_silent;
   return watch_descriptor(std::move(socket), EPOLLIN).map([this] { report_if_idle(); });
 }
 
@@ -61,7 +62,7 @@ void Connection::report_idle(std::string pending_reply) {
   }
   IdleConnection copy{FileDescriptor(::dup(get_descriptor())),
                       FileDescriptor(::dup(session_.get_back_end_channel().get_number())), client_,
-                      std::move(pending_reply)};
+                      std::move(pending_reply), is_silent_};
   if (copy.socket.is_open()) {
     idle_end_task_ = idle_handler_(std::move(copy));
   }
@@ -75,6 +76,7 @@ void Connection::end_idle_period() {
 
 void Connection::handle_events(std::uint32_t /*events*/) {
   end_idle_period();
+  is_silent_ = false;
   // While a request is being handled, the only events are a hang-up and an error.
   const Result<bool> is_complete = state_ == State::kHandling
                                        ? make_error(ErrorCode::kUnavailable, "closed")

@@ -18,6 +18,8 @@ struct IdleConnection {
   proto::ClientId client;
   /// Answers the front end's request to stop a queue, if one is pending.
   std::string pending_reply;
+  /// See Connection::is_silent.
+  bool is_silent = false;
 };
 
 /// Gets duplicates of a connection's descriptors whenever it becomes idle. Its result runs before
@@ -33,9 +35,11 @@ class Connection final : private DescriptorWatcher {
              absl::AnyInvocable<void(const Connection&)> close_handler);
   ~Connection() override { end_idle_period(); }
 
-  Result<void> adopt_socket(FileDescriptor socket);
+  Result<void> adopt_socket(FileDescriptor socket, bool is_silent);
 
   [[nodiscard]] bool is_peer_closed() const;
+  /// Whether the front end has sent nothing, to this process or an earlier one.
+  [[nodiscard]] bool is_silent() const { return is_silent_; }
   [[nodiscard]] const proto::ClientId& get_client() const { return client_; }
   Session& get_session() { return session_; }
   /// Whether the socket is known to have outlived the process that connected.
@@ -66,6 +70,7 @@ class Connection final : private DescriptorWatcher {
   State state_ = State::kHeader;
   bool has_logged_failure_ = false;
   bool is_passed_on_ = false;
+  bool is_silent_ = false;
   Header header_{};
   Body request_;
   /// The part of `header_` or of the payload that has not arrived yet.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "io/descriptor_passing.h"
@@ -31,7 +32,7 @@ void Server::accept_connection(FileDescriptor socket, const proto::ClientId& cli
     return;
   }
   if (gate_.admit_client(client)) {
-    add_connection(std::move(socket), {}, client);
+    add_connection({.socket = std::move(socket), .client = client, .is_silent = true});
   }
 }
 
@@ -41,8 +42,13 @@ void Server::resume_connection(IdleConnection connection) {
                              {})) {
     return;
   }
-  add_connection(std::move(connection.socket), std::move(connection.back_end_channel),
-                 connection.client);
+  add_connection(std::move(connection));
+}
+
+bool Server::has_silent_connection(std::uint32_t pid) const {
+  return std::ranges::any_of(connections_, [pid](const Connection& connection) {
+    return connection.is_silent() && connection.get_client().process().pid() == pid;
+  });
 }
 
 void Server::close_connections() {
@@ -78,10 +84,9 @@ bool Server::admit_guest(const proto::ClientId& client) {
   return gate_.admit_guest(client);
 }
 
-void Server::add_connection(FileDescriptor socket, FileDescriptor back_end_channel,
-                            const proto::ClientId& client) {
+void Server::add_connection(IdleConnection idle) {
   connections_.emplace_back(
-      loop_, executor_, identity_, client, idle_handler_, [this](const Connection& closed) {
+      loop_, executor_, identity_, idle.client, idle_handler_, [this](const Connection& closed) {
         remove_connections_if([&](const Connection& other) { return &other == &closed; });
       });
   connections_.back().get_session().set_guest_handler([this, &connection = connections_.back()] {
@@ -90,8 +95,8 @@ void Server::add_connection(FileDescriptor socket, FileDescriptor back_end_chann
     }
     return volume_.is_read_only() || admit_guest(connection.get_client());
   });
-  connections_.back().get_session().set_back_end_channel(std::move(back_end_channel));
-  if (!connections_.back().adopt_socket(std::move(socket))) {
+  connections_.back().get_session().set_back_end_channel(std::move(idle.back_end_channel));
+  if (!connections_.back().adopt_socket(std::move(idle.socket), idle.is_silent)) {
     connections_.pop_back();
   }
 }

@@ -28,14 +28,15 @@ class Server {
   /// Running requests get no completion, so a front end repeats them when it has reconnected.
   void close_connections();
 
+  /// See Connection::is_silent.
+  [[nodiscard]] bool has_silent_connection(std::uint32_t pid) const;
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
 
  private:
   void remove_connections_if(absl::FunctionRef<bool(const Connection&)> predicate);
   [[nodiscard]] bool has_outlived_process(const Connection& connection) const;
   bool admit_guest(const proto::ClientId& client);
-  void add_connection(FileDescriptor socket, FileDescriptor back_end_channel,
-                      const proto::ClientId& client);
+  void add_connection(IdleConnection idle);
 
   LinuxEventLoop& loop_;
   Volume& volume_;
