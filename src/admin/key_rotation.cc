@@ -203,9 +203,10 @@ Result<void> check_silent_holders(Session& session, const proto::MachineList& li
   Result<void> result;
   const auto check_volume = [&](const proto::VolumeInfo& volume) {
     const std::string& holder = volume.holder();
-    // Another backup worker repeats a restore.
-    if (result && volume.is_attached() && !holder.starts_with(kRestoreHolderPrefix) &&
-        checked_names.insert(holder).second &&
+    // A backup worker reports under its own name.
+    const bool is_job =
+        holder.starts_with(kRestoreHolderPrefix) || holder.starts_with(kSnapshotHolderPrefix);
+    if (result && volume.is_attached() && !is_job && checked_names.insert(holder).second &&
         !is_holder_current(session.get_config(), list, holder, newest_version)) {
       result =
           make_error(ErrorCode::kFailedPrecondition,

@@ -11,7 +11,7 @@ namespace {
 void detach_job(ChangeDraft& draft, LeaseTable& leases, proto::VolumeRecord volume) {
   leases.release_lease(volume);
   volume.set_is_attached(false);
-  remove_holder(volume);
+  remove_holder(draft, volume);
   draft.put_volume(std::move(volume));
   // validate_command refuses a step that deletes a volume with a holder.
   draft.begin_command();
