@@ -12,12 +12,13 @@
   |---|---|
   | It left its server under release 0.2.0, which recorded no removals. | A cluster with the founding id 0 has no such rule. It cannot be a second founding by a later release. |
   | It served a second cluster that `cluster recover` has discarded, or was added in the changes that a recovery has lost. | Its record has a founding id that is not earlier. |
-  | It was labeled for an erasure, which was then interrupted. | An unencrypted disk without a record is erased on a server with encryption. |
+  | It was labeled for an erasure, which was then interrupted. | Such a label has an even disk id, which no other unencrypted disk has. |
   | It was damaged between its format and its first registration. | The process remembers the disks that it has formatted. |
 
   That version also counted a refused disk as room for a refill, and reported a removed disk as unknown until the monitors had answered.
 - **Rejected.** Sending the removed ids as `Registration.retired_disk_ids`: earlier releases would take them for disks whose keys are destroyed.
 - **Cost.** A disk needs `disk erase --cluster-is-gone` if the monitors have no record of its removal, and its own record is lost or from before the upgrade to 0.3.1 was finalized. `disk add` makes one more request.
   After a restart, a failed disk outside the registration is formatted only after the server has registered.
-- **Not covered.** An unencrypted disk of the first cluster that has lost its record, if the second cluster encrypts its disks.
-- **Test.** `test_disk_that_appears_after_a_second_founding_is_kept`.
+- **Wrong the second time.** To resume an interrupted erasure, a server with encryption erased every unencrypted disk without a record, also a damaged one of the first cluster.
+  Only the label survives an erasure until its end, so the label now says that it was made for one. An erasure of that kind which release 0.3.0 began needs `disk erase`.
+- **Test.** `test_disk_that_appears_after_a_second_founding_is_kept`, also with `damaged_and_encrypting`.

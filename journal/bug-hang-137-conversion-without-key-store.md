@@ -5,5 +5,5 @@
   converted after it.
 - **Cause:** The monitors chose a disk without regard to its server's key store.
 - **Fix:** They skip a server whose store fails, and cancel its conversion. Every heartbeat has the inventory of such a store. A store that
-  first fails at the format still costs that disk until it is repaired.
+  first fails at the format still cost that disk, until [HANG-255](bug-hang-255-key-store-during-conversion.md).
 - **Tests:** `convert_disks_with_read_only_boot_device`.

@@ -146,12 +146,16 @@ class PartialCopy {
 bool is_kobalt_header(ByteSpan header) {
   DiskLabel label;
   std::ignore = storage::decode_superblock(header, UINT64_MAX, label);
-  const ByteSpan unused =
-      label.is_encrypted
-          ? header.first(kKeySlotOffsetsBytes[1]).subspan(kKeySlotOffsetsBytes[0] + kBlockBytes)
-          : header.first(kHeaderBytes - kBlockBytes).subspan(2 * kBlockBytes);
+  const auto is_zero = [&](std::uint64_t offset_bytes, std::uint64_t end_bytes) {
+    return std::ranges::all_of(header.first(end_bytes).subspan(offset_bytes),
+                               [](std::byte value) { return value == std::byte{0}; });
+  };
+  const auto is_key_slot_zero = [&](std::uint64_t offset_bytes) {
+    return is_zero(offset_bytes, offset_bytes + kBlockBytes);
+  };
   return label.cluster_id != 0 &&
-         std::ranges::all_of(unused, [](std::byte value) { return value == std::byte{0}; });
+         is_zero(kSignatureRecordOffsetBytes + kSectorBytes, kKeySlotOffsetsBytes[1]) &&
+         (label.is_encrypted || std::ranges::all_of(kKeySlotOffsetsBytes, is_key_slot_zero));
 }
 
 Result<DeviceSignatures> search_once(const std::string& path, int max_unreadable_count) {
@@ -176,16 +180,6 @@ Result<DeviceSignatures> search_once(const std::string& path, int max_unreadable
   });
 }
 
-/// Returns each MiB up to 64 MiB, and the powers of two from there on.
-std::vector<std::uint64_t> list_embedded_offsets(std::uint64_t size_bytes) {
-  std::vector<std::uint64_t> offsets_bytes;
-  for (std::uint64_t offset_bytes = kMiB; offset_bytes + kMiB <= size_bytes;
-       offset_bytes += offset_bytes < 64 * kMiB ? kMiB : offset_bytes) {
-    offsets_bytes.push_back(offset_bytes);
-  }
-  return offsets_bytes;
-}
-
 /// A short magic number occurs in ciphertext by chance, but a superblock has many zeros. Sectors
 /// are examined separately, because a torn write leaves sectors of zeros beside those of
 /// ciphertext.
@@ -199,29 +193,27 @@ bool has_plaintext_sector(ByteSpan block) {
   return false;
 }
 
-/// See DeviceSignatures::embedded. It reads only the blocks in which common programs have their
-/// signature: the first, and that of Btrfs.
-Result<std::vector<std::string>> search_embedded(const std::string& path) {
-  constexpr std::array<std::uint64_t, 2> kSignatureOffsetsBytes = {0, 64 * kKiB};
+/// See DeviceSignatures::embedded.
+std::vector<EmbeddedSignature> search_embedded(const std::string& path) {
   PartialCopy copy(path, 0);
-  const auto size_bytes = static_cast<std::uint64_t>(std::max<off_t>(copy.get_size_bytes(), 0));
-  std::vector<std::string> descriptions;
-  for (const std::uint64_t offset_bytes : list_embedded_offsets(size_bytes)) {
+  std::vector<EmbeddedSignature> signatures;
+  for (std::uint32_t index = 0;
+       std::cmp_less_equal(get_searched_offset(index) + kMiB, copy.get_size_bytes()); ++index) {
+    const std::uint64_t offset_bytes = get_searched_offset(index);
+    EmbeddedSignature& signature = signatures.emplace_back();
     bool has_candidate = false;
-    for (const std::uint64_t block_offset_bytes : kSignatureOffsetsBytes) {
+    for (const std::uint64_t block_offset_bytes : kSignatureBlockOffsetsBytes) {
       const std::vector<std::byte> block =
           copy.copy_range(static_cast<off_t>(offset_bytes + block_offset_bytes), kBlockBytes);
       has_candidate |= has_plaintext_sector(block);
+      signature.has_common_magic |= has_common_magic(block_offset_bytes, block);
     }
     if (copy.has_unreadable_block()) {
-      return make_search_error();
+      return {};
     }
-    if (const std::string type = has_candidate ? copy.find_type_at(offset_bytes) : "";
-        !type.empty()) {
-      descriptions.push_back(fmt::format("data of type {} at offset_bytes={}", type, offset_bytes));
-    }
+    signature.type = has_candidate ? copy.find_type_at(offset_bytes) : "";
   }
-  return descriptions;
+  return signatures;
 }
 
 Result<void> refuse_signature(const std::string& signature) {
@@ -256,9 +248,7 @@ Result<DeviceSignatures> find_device_signatures(const std::string& path) {
   }
   if (signatures) {
     signatures->serial = read_disk_serial(path);
-    if (Result<std::vector<std::string>> embedded = search_embedded(path)) {
-      signatures->embedded = std::move(*embedded);
-    }
+    signatures->embedded = search_embedded(path);
   }
   return signatures;
 }

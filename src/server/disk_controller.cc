@@ -129,12 +129,14 @@ void DiskController::apply_directives(const proto::DiskOrders& orders) {
     const proto::DiskHeartbeat heartbeat = build_heartbeat(false);
     const auto report =
         std::ranges::find(heartbeat.disks(), directive.disk_id(), &proto::DiskReport::disk_id);
-    if (report != heartbeat.disks().end() && report->partition_count() == 0 &&
+    const bool is_released =
+        report != heartbeat.disks().end() && report->partition_count() == 0 &&
         (!report->is_registered() ||
-         absl::c_linear_search(orders.released_disk_ids(), directive.disk_id()))) {
-      directive.goal() == proto::DISK_GOAL_REMOVE
-          ? remove_path(directive, *report)
-          : components_.disks.close_for_conversion(directive.disk_id());
+         absl::c_linear_search(orders.released_disk_ids(), directive.disk_id()));
+    if (directive.goal() == proto::DISK_GOAL_ENCRYPT) {
+      components_.disks.continue_conversion(directive.disk_id(), is_released);
+    } else if (is_released) {
+      remove_path(directive, *report);
     }
   }
 }

@@ -4,13 +4,14 @@
 #include <vector>
 
 #include "storage/disk_store.h"
+#include "storage/reserved_volumes.h"
 
 // Keeps the bytes of blocks that scrub has outvoted, because the majority may be the wrong side.
 // They are ordinary data of a reserved volume.
 namespace kobalt {
 
 /// In no catalog and no map, so repair and garbage collection never touch them.
-inline constexpr VolumeId kQuarantineVolumeId = std::numeric_limits<VolumeId>::max() - 3;
+inline constexpr VolumeId kQuarantineVolumeId = get_volume_id(ReservedVolume::kQuarantine);
 inline constexpr PartitionId kQuarantinePartitionId = std::numeric_limits<PartitionId>::max() - 1;
 
 struct QuarantinedBlock {

@@ -59,6 +59,28 @@ def test_destroyed_store_with_guest_superblocks_is_formatted(start_cluster):
     cluster.wait_until_healthy()
 
 
+def test_freed_guest_superblocks_are_no_file_system_after_a_crash(start_cluster):
+    """DATA-235. No index refers to the blocks any more."""
+    cluster = start_cluster(**OPTIONS)
+    import_superblock_volume(cluster)
+    (path,) = cluster.get_disk_paths("server-3")
+    contents = path.read_bytes()
+    offsets = range(MIB, len(contents), MIB)
+    blocks = {offset: contents[offset : offset + BLOCK_BYTES] for offset in offsets}
+    superblocks = {offset: block for offset, block in blocks.items() if MARKER in block}
+    assert superblocks
+    cluster.run_kobalt("volume", "delete", "guest")
+    wait_until(lambda: list_disks(cluster)[path]["used_bytes"] < MIB, "the blocks are freed")
+    cluster.kill_processes("server-3")
+    # As on a device that ignores discards.
+    for offset, block in superblocks.items():
+        if not any(path.read_bytes()[offset : offset + BLOCK_BYTES]):
+            write_bytes_at(path, offset, block)
+    cluster.start_processes("server-3")
+    cluster.wait_until_healthy()
+    assert "ext4" not in read_server_log(cluster, "server-3")
+
+
 def test_disk_that_has_grown_onto_a_file_system_opens(start_cluster):
     """HANG-353. The added space is protected from the next start on."""
     cluster = start_cluster(**OPTIONS, encrypt=True)

@@ -127,6 +127,34 @@ def test_deletions_outlast_any_number_of_later_ones(start_cluster, is_accepted_e
     assert list_names(cluster, "snapshot", "list", "other-0") == []
 
 
+def test_deletion_log_is_not_in_the_quarantine(start_cluster, tmp_path):
+    """DATA-450."""
+    cluster = start_cluster(**SETTINGS | {"disks": 2})
+    cluster.create_volume("disk", MIB)
+    write_blocks(cluster, "disk", {0: 1})
+    cluster.run_kobalt("snapshot", "create", "disk@deleted")
+    run_for_other_volumes(cluster, "volume", "create", "{}", "--size=1M")
+    run_for_other_volumes(cluster, "snapshot", "create", "{}@first")
+    cluster.wait_until_healthy()
+    outdated_name = stop_server_without_data(cluster)
+    cluster.run_kobalt("snapshot", "delete", "disk@deleted")
+    # These displace the first deletion from the disks' records, so only the log has it.
+    run_for_other_volumes(cluster, "snapshot", "delete", "{}@first")
+    cluster.wait_until_healthy()
+    (tmp_path / "blocks").mkdir()
+    for command in ("export-quarantine", "clear-quarantine"):
+        assert "is down" in cluster.run_refused("damage", command, tmp_path / "blocks")
+    assert not any((tmp_path / "blocks").iterdir())
+    replica_names = recover_from_server(cluster, outdated_name)
+    for name in replica_names:
+        # The first disk has the archive.
+        cluster.get_disk_paths(name)[0].unlink()
+    cluster.try_start_processes(*replica_names, "--timeout=2s")
+    wait_until(
+        lambda: list_names(cluster, "snapshot", "list", "disk") == [], "the deletion is repeated"
+    )
+
+
 def test_deleted_snapshot_of_an_accepted_clone_does_not_return(start_cluster):
     """DATA-228."""
     cluster = start_cluster(**SETTINGS)

@@ -5,8 +5,8 @@ import shutil
 import pytest
 from dev_cluster import BLOCK_BYTES, MIB, run_command, wait_until
 from disk_faults import flip_bits
-from disk_steps import count_formats, create_blank_disk, list_disks, wait_for_disk_state
-from encryption_steps import MARKER, check_marked_volume, create_marked_volume
+from disk_steps import create_blank_disk, list_disks, wait_for_disk_state
+from encryption_steps import MARKER, create_marked_volume
 from test_recovery_with_blank_server import found_second_cluster
 
 OPTIONS = {"servers": 3, "disks": 1, "disk_size": "64M", "partitions": 16}
@@ -22,10 +22,13 @@ def create_file_system(path, offset_bytes, size):
     run_command("mke2fs", "-q", "-F", "-t", "ext4", "-E", f"offset={offset_bytes}", path, size)
 
 
-def test_file_system_behind_the_header_is_left_unchanged(start_cluster):
-    """DATA-235, on an encrypted disk whose record survives."""
-    offset_bytes = 48 * MIB
-    cluster = start_cluster(**OPTIONS, encrypt=True)
+@pytest.mark.parametrize(
+    ("is_encrypted", "offset_bytes"),
+    [(True, 48 * MIB), (True, 2 * MIB), (False, 48 * MIB), (False, 7 * MIB)],
+)
+def test_file_system_behind_the_header_is_left_unchanged(start_cluster, is_encrypted, offset_bytes):
+    """DATA-235. It overwrites free space at 48 MiB, guests' blocks at 7, and the log at 2."""
+    cluster = start_cluster(**OPTIONS, **({"encrypt": True} if is_encrypted else {}))
     create_marked_volume(cluster)
     (path,) = cluster.get_disk_paths("server-3")
     cluster.stop_processes("server-3")
@@ -39,16 +42,6 @@ def test_file_system_behind_the_header_is_left_unchanged(start_cluster):
     wait_until(lambda: list_disks(cluster)[path]["state"] in ("offline", "failed"), "a report")
     is_unchanged = path.read_bytes() == expected_contents
     assert is_unchanged
-
-
-def test_signature_in_free_space_of_an_unencrypted_disk_may_be_a_guests(start_cluster):
-    cluster = start_cluster(**OPTIONS)
-    create_marked_volume(cluster)
-    cluster.stop_processes("server-3")
-    create_file_system(*cluster.get_disk_paths("server-3"), 48 * MIB, "12M")
-    cluster.start_processes("server-3")
-    check_marked_volume(cluster)
-    assert count_formats(cluster) == 3
 
 
 def test_disk_without_a_record_is_kept_after_a_second_founding(start_cluster):
@@ -68,8 +61,14 @@ def test_disk_without_a_record_is_kept_after_a_second_founding(start_cluster):
     assert is_unchanged
 
 
-@pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged", "intact"])
-def test_disk_that_appears_after_a_second_founding_is_kept(start_cluster, is_damaged):
+@pytest.mark.parametrize(
+    ("is_damaged", "is_encrypting"),
+    [(True, False), (False, False), (True, True)],
+    ids=["damaged", "intact", "damaged_and_encrypting"],
+)
+def test_disk_that_appears_after_a_second_founding_is_kept(
+    start_cluster, is_damaged, is_encrypting
+):
     """DATA-351."""
     cluster = start_cluster(**OPTIONS)
     create_marked_volume(cluster)
@@ -77,13 +76,21 @@ def test_disk_that_appears_after_a_second_founding_is_kept(start_cluster, is_dam
     path.hardlink_to(*cluster.get_disk_paths("server-1"))
     found_second_cluster(cluster, *cluster.get_names("server"))
     cluster.wait_until_healthy()
+    if is_encrypting:
+        cluster.run_kobalt("cluster", "encrypt")
+        encrypted_path = create_blank_disk(cluster.directory / "encrypted", 64 * MIB)
+        cluster.run_kobalt("disk", "add", encrypted_path, "--server", 1)
+        wait_until(
+            lambda: list_disks(cluster).get(encrypted_path, {}).get("is_encrypted"),
+            "server-1 encrypts",
+        )
     if is_damaged:
         flip_bits([path], lambda offset, block: offset >= DATA_AREA_OFFSET_BYTES and any(block))
     # Opening an intact store writes a block of its log.
     start_bytes = 0 if is_damaged else DATA_AREA_OFFSET_BYTES
     expected_data = path.read_bytes()[start_bytes:]
     assert "no record of it" in cluster.run_refused("disk", "add", path, "--server", 1)
-    if is_damaged:
+    if is_damaged and not is_encrypting:
         # The disk appears at a path that the server already lists, in place of a blank one.
         listed_path = create_blank_disk(cluster.directory / "listed", 64 * MIB)
         cluster.run_kobalt("disk", "add", listed_path, "--server", 1)

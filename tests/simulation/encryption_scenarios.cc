@@ -454,6 +454,25 @@ void convert_disks_with_read_only_boot_device(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// HANG-255: the key store fails when the disk has left the registration.
+void convert_disk_while_key_store_fails(Scheduler& scheduler) {
+  Parameters parameters = generate_conversion_parameters(scheduler, 4);
+  parameters.disk_count = 1;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& server = simulation.cluster.get_server(1);
+  start_encryption(simulation);
+  simulation.cluster.wait_until("the disk is closed for its conversion", [&] {
+    const proto::ListedDisk disk = fetch_disk(simulation, server, 0);
+    return disk.has_report() &&
+           (disk.report().condition() != proto::DISK_UP || disk.report().is_encrypted());
+  });
+  server.get_key_store()->is_read_only = true;
+  wait_for_encrypted_disk(simulation, server, 0);
+  server.get_key_store()->is_read_only = false;
+  simulation.require_convergence();
+}
+
 /// SEC-20: an unencrypted disk that has lost its header looks blank.
 void convert_disk_with_zeroed_header(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_conversion_parameters(scheduler, 4));
@@ -596,6 +615,7 @@ std::vector<Scenario> list_encryption_scenarios() {
           {"remove_server_with_degraded_partitions", remove_server_with_degraded_partitions},
           {"report_forged_recovery_key", report_forged_recovery_key},
           {"restart_server_without_tombstone", restart_server_without_tombstone},
+          {"convert_disk_while_key_store_fails", convert_disk_while_key_store_fails},
           {"convert_disks_with_read_only_boot_device", convert_disks_with_read_only_boot_device},
           {"convert_disk_with_zeroed_header", convert_disk_with_zeroed_header},
           {"reinstall_server_with_blank_disks", reinstall_server_with_blank_disks},

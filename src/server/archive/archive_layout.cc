@@ -124,6 +124,19 @@ void read_slot_piece(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes
       });
 }
 
+absl::btree_set<VolumeId> list_damaged_slots(const DiskStore& store) {
+  absl::btree_set<VolumeId> slots;
+  if (const DiskErrorCounts counts = store.get_error_counts();
+      counts.mismatched_block_count + counts.unreadable_block_count > 0) {
+    for (const ListedChunk& chunk : store.list_damaged_chunks()) {
+      if (chunk.partition_id == kArchivePartition && chunk.lost_slots.any()) {
+        slots.insert(chunk.key.volume_id);
+      }
+    }
+  }
+  return slots;
+}
+
 void erase_slot(DiskStore& store, const ChunkKey& first_key, Callback<void> callback) {
   store.collect_chunks(
       first_key, std::nullopt,

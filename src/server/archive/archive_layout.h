@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 #include <limits>
 #include <vector>
@@ -7,6 +9,7 @@
 #include "protocol/messages/commit.pb.h"
 #include "server/cluster_view.h"
 #include "server/disk/disk.h"
+#include "storage/reserved_volumes.h"
 
 namespace kobalt {
 
@@ -16,24 +19,23 @@ namespace kobalt {
 /// In no map, so repair and deletion never touch it.
 inline constexpr PartitionId kArchivePartition = std::numeric_limits<PartitionId>::max();
 
-/// The slots of the DeletionLog, which follow the archive's.
+/// The slots of the DeletionLog.
 inline constexpr int kDeletionSlotCount = 4;
 
 constexpr VolumeId get_archive_slot(bool is_second_slot) {
-  return std::numeric_limits<VolumeId>::max() - (is_second_slot ? 1 : 2);
+  return get_volume_id(is_second_slot ? ReservedVolume::kSecondArchiveSlot
+                                      : ReservedVolume::kFirstArchiveSlot);
 }
 
 constexpr VolumeId get_deletion_slot(std::uint32_t index) {
-  return get_archive_slot(false) - 1 - index;
+  return get_volume_id(ReservedVolume::kFirstDeletionSlot) - index;
 }
+
+static_assert(get_deletion_slot(kDeletionSlotCount - 1) ==
+              get_volume_id(ReservedVolume::kLastDeletionSlot));
 
 inline ChunkKey get_slot_key(VolumeId slot, std::uint64_t offset_bytes) {
   return {slot, static_cast<ChunkIndex>(offset_bytes / kChunkBytes)};
-}
-
-inline bool is_archive_volume(VolumeId volume_id) {
-  return get_deletion_slot(kDeletionSlotCount - 1) <= volume_id &&
-         volume_id <= get_archive_slot(true);
 }
 
 /// Returns the disk with the latest archive, or else the first. `open_disks` is not empty.
@@ -63,6 +65,10 @@ void preallocate_slot(DiskStore& store, VolumeId slot, std::uint64_t offset_byte
 /// `slot_bytes`. Fails with kCorrupted if a block is unreadable.
 void read_slot_piece(DiskStore& store, VolumeId slot, std::uint64_t offset_bytes,
                      std::uint64_t slot_bytes, Callback<std::string> callback);
+
+/// Returns the slots that have lost an index page. No peer can restore that, and the store frees no
+/// leaked block until such a slot is erased.
+absl::btree_set<VolumeId> list_damaged_slots(const DiskStore& store);
 
 /// Frees the blocks of a slot, from `first_key` on.
 void erase_slot(DiskStore& store, const ChunkKey& first_key, Callback<void> callback);

@@ -59,7 +59,42 @@ Disk* CommitVoter::find_open_disk(std::uint64_t disk_id) const {
   return nullptr;
 }
 
+bool CommitVoter::is_damaged_archive_replaced(Disk& disk) {
+  proto::DiskRecord& record = disk.get_record();
+  // The leader then sends a new copy to a witness, before any further commit.
+  record.mutable_archive()->clear_commit();
+  const std::uint64_t sequence = record.commit().sequence();
+  return damage_sequences_.try_emplace(disk.get_disk_id(), sequence).first->second < sequence;
+}
+
+bool CommitVoter::erase_damaged_slot() {
+  for (Disk* disk : select_disks(disks_, &Disk::is_serving)) {
+    const absl::btree_set<VolumeId> damaged_slots = list_damaged_slots(disk->get_store());
+    const bool is_second_slot = disk->get_record().archive().is_second_slot();
+    VolumeId slot = get_archive_slot(is_second_slot);
+    if (!damaged_slots.contains(slot)) {
+      damage_sequences_.erase(disk->get_disk_id());
+    }
+    if (const VolumeId spare_slot = get_archive_slot(!is_second_slot);
+        damaged_slots.contains(spare_slot)) {
+      slot = spare_slot;
+      copy_ = {};
+      spare_slot_bytes_.erase(disk->get_disk_id());
+    } else if (!damaged_slots.contains(slot) || !is_damaged_archive_replaced(*disk)) {
+      continue;
+    }
+    spdlog::warn("erasing a damaged copy of the monitors' archive on disk {}", disk->get_path());
+    erase_slot(disk->get_store(), {slot, 0},
+               lifetime_.guard([this](const Result<void>& result) { finish_order(result); }));
+    return true;
+  }
+  return false;
+}
+
 void CommitVoter::send_poll() {
+  if (erase_damaged_slot()) {
+    return;
+  }
   const proto::CommitReport report = build_report();
   if (report.disks().empty()) {
     timer_.start(kRetryDelay, [this] { send_poll(); });

@@ -29,6 +29,10 @@ class CommitVoter {
 
   [[nodiscard]] proto::CommitReport build_report() const;
   [[nodiscard]] Disk* find_open_disk(std::uint64_t disk_id) const;
+  /// Withdraws the disk's archive. Returns whether the server has stored a commit without it since.
+  bool is_damaged_archive_replaced(Disk& disk);
+  /// Returns whether it has begun to erase a damaged slot, after which the next poll follows.
+  bool erase_damaged_slot();
   void send_poll();
   void finish_order(const Result<void>& result);
   void execute_order(const proto::CommitReport& report, proto::CommitOrder order);
@@ -50,6 +54,8 @@ class CommitVoter {
   Copy copy_;
   /// By disk id: the size of the spare slot's prefix that is known to be allocated.
   std::map<std::uint64_t, std::uint64_t> spare_slot_bytes_;
+  /// By disk id: the last stored commit when the disk's archive was found to be damaged.
+  std::map<std::uint64_t, std::uint64_t> damage_sequences_;
   /// The disk whose archive lacks the space for an append, and so needs a new copy, or 0.
   std::uint64_t full_disk_id_ = 0;
   /// The archive's size at the last warning about its space.

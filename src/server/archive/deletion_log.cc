@@ -22,6 +22,7 @@ constexpr std::uint64_t kSegmentSlackBytes = 256 * kKiB;
 /// Guests wait while a page is encoded.
 constexpr int kPageSize = 1024;
 constexpr std::size_t kMaxReplyBytes = kMiB;
+constexpr Duration kDamageCheckInterval = std::chrono::seconds(5);
 
 template <typename Predicate>
 void erase_segments(Segments& segments, Predicate predicate) {
@@ -156,6 +157,43 @@ void extend_segment(proto::DeletionSegment& segment, std::uint64_t page_bytes,
     segment.set_start_revision(table_revision);
   }
   segment.set_revision(page_revision);
+}
+
+DeletionLog::DeletionLog(const ReplicaContext& context)
+    : context_(context), damage_timer_(context.loop) {
+  schedule_damage_check();
+}
+
+void DeletionLog::schedule_damage_check() {
+  damage_timer_.start(kDamageCheckInterval, [this] {
+    for (Disk* disk : context_.assignment.get_disks()) {
+      if (!context_.is_stopping && writers_[disk->get_index()].expired()) {
+        replace_damaged_slot(*disk);
+      }
+    }
+    schedule_damage_check();
+  });
+}
+
+void DeletionLog::replace_damaged_slot(Disk& disk) {
+  const absl::btree_set<VolumeId> slots = list_damaged_slots(disk.get_store());
+  if (slots.empty() || *slots.begin() > get_deletion_slot(0)) {
+    return;
+  }
+  const VolumeId slot = *slots.begin();
+  spdlog::warn("replacing a damaged segment of the deletion log of {}", disk.get_path());
+  erase_segments(*disk.get_record().mutable_deletion_segments(),
+                 [&](const auto& segment) { return get_deletion_slot(segment.slot()) == slot; });
+  disk.save_record();
+  const auto writer = std::make_shared<Writer>(disk.get_index(), disk.get_disk_id());
+  writers_[disk.get_index()] = writer;
+  save_deletions(disk, [] {});
+  erase_slot(disk.get_store(), {slot, 0},
+             context_.lifetime.guard([this, writer](const Result<void>& /*result*/) {
+               if (find_disk(*writer) != nullptr) {
+                 write_next_page(writer);
+               }
+             }));
 }
 
 void DeletionLog::save_deletions(const Disk& disk, Task done) {

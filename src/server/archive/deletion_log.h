@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "io/timer.h"
 #include "protocol/rpc/rpc_server.h"
 #include "server/replica_context.h"
 
@@ -16,7 +17,7 @@ namespace kobalt {
 /// the whole table. A new segment replaces one that has grown, but not one from before a recovery.
 class DeletionLog {
  public:
-  explicit DeletionLog(const ReplicaContext& context) : context_(context) {}
+  explicit DeletionLog(const ReplicaContext& context);
 
   /// Runs `done`, possibly inside this call, once the disk has the view's present deletions or has
   /// no room for them. Drops it if the disk closes.
@@ -31,6 +32,9 @@ class DeletionLog {
   };
 
   [[nodiscard]] Disk* find_disk(const Writer& writer) const;
+  void schedule_damage_check();
+  /// Erases one damaged slot of the disk, if it has one, and then saves the deletions again.
+  void replace_damaged_slot(Disk& disk);
   void write_next_page(const std::shared_ptr<Writer>& writer);
   void finish_page(const std::shared_ptr<Writer>& writer, const proto::DeletionSegment& segment,
                    const Result<void>& result);
@@ -39,6 +43,7 @@ class DeletionLog {
   /// By the index of the disk. Owned by the callback of the running write, which a closed store may
   /// drop.
   std::map<std::uint16_t, std::weak_ptr<Writer>> writers_;
+  Timer damage_timer_;
 };
 
 /// Returns the size above which a complete segment is replaced. It depends on the random `disk_id`,

@@ -34,6 +34,7 @@ Result<std::unique_ptr<DeviceHandle>> DeviceHandle::open_device(EventLoop& main_
       self.fenced_device_ = std::make_unique<FencedDevice>(
           self.disk_loop_, *self.device_, options.machine_id + "/" + options.address,
           [&self] { self.run_on_main_loop([&self] { self.takeover_handler_(); }); });
+      self.signature_tracker_.emplace(self.disk_loop_, *self.fenced_device_);
     });
   });
   return opened.map([&] { return std::move(handle); });
@@ -53,6 +54,7 @@ DeviceHandle::~DeviceHandle() {
     blank_check_.reset();
     key_slot_writer_.reset();
     encrypted_device_.reset();
+    signature_tracker_.reset();
     fenced_device_.reset();
     device_.reset();
   });
@@ -60,7 +62,7 @@ DeviceHandle::~DeviceHandle() {
 
 std::unique_ptr<DiskStore> DeviceHandle::create_store(const std::optional<Secret>& disk_key,
                                                       DiskStore::FailureHandler failure_handler) {
-  BlockDevice* device = fenced_device_.get();
+  BlockDevice* device = &*signature_tracker_;
   if (disk_key) {
     run_on_disk_loop([&] {
       device = &encrypted_device_.emplace(*fenced_device_, std::make_shared<XtsCipher>(*disk_key));
@@ -97,6 +99,28 @@ void DeviceHandle::acquire_device(bool is_takeover, Callback<void> callback) {
   run_on_disk_loop([&] {
     fenced_device_->acquire_device(is_takeover, forward_to_main_loop<void>(std::move(callback)));
   });
+}
+
+void DeviceHandle::check_signatures(std::vector<EmbeddedSignature> signatures, bool is_encrypted,
+                                    Callback<void> callback) {
+  auto check_record = [this, is_encrypted, signatures = std::move(signatures),
+                       callback = forward_to_main_loop<void>(std::move(callback))](
+                          const storage::VerifiedBlocks& blocks) mutable {
+    const SignatureRecord record = SignatureRecord::decode_block(blocks.data.get_span());
+    signature_tracker_->adopt_record(record);
+    callback(blocks.outage ? tl::unexpected(*blocks.outage)
+                           : record.check_signatures(signatures, is_encrypted));
+  };
+  run_on_disk_loop([&] {
+    const storage::BlockRun run{kSignatureRecordOffsetBytes / kBlockBytes, 1};
+    label_access_->read_checked(
+        {&run, 1}, [](std::uint32_t /*index*/, ByteSpan /*block*/) { return true; },
+        std::move(check_record));
+  });
+}
+
+void DeviceHandle::record_search(std::span<const EmbeddedSignature> signatures) {
+  run_on_disk_loop([&] { signature_tracker_->record_search(signatures); });
 }
 
 void DeviceHandle::erase_device(Callback<void> callback) {

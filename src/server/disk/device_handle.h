@@ -12,6 +12,7 @@
 #include "server/disk/device_eraser.h"
 #include "server/disk/fenced_device.h"
 #include "server/disk/key_slot_writer.h"
+#include "server/disk/signature_tracker.h"
 #include "server/server_options.h"
 #include "storage/device/device_access.h"
 #include "storage/encrypted_device.h"
@@ -42,6 +43,13 @@ class DeviceHandle {
 
   /// See FencedDevice.
   void acquire_device(bool is_takeover, Callback<void> callback);
+
+  /// Reads the device's SignatureRecord, and passes on the result of its check_signatures. Must
+  /// precede the first store of a device that has a label.
+  void check_signatures(std::vector<EmbeddedSignature> signatures, bool is_encrypted,
+                        Callback<void> callback);
+  /// See SignatureTracker::record_search.
+  void record_search(std::span<const EmbeddedSignature> signatures);
 
   /// See DeviceEraser. Requires that no store exists.
   void erase_device(Callback<void> callback);
@@ -83,6 +91,7 @@ class DeviceHandle {
   /// The stores write through this.
   std::unique_ptr<FencedDevice> fenced_device_;
   /// These belong to the disk's loop.
+  std::optional<SignatureTracker> signature_tracker_;
   std::optional<EncryptedDevice> encrypted_device_;
   std::optional<DeviceEraser> eraser_;
   std::optional<BlankDeviceCheck> blank_check_;

@@ -271,6 +271,9 @@ void Disk::update_key_slots() {
 
 void Disk::maintain_store() {
   update_key_slots();
+  if (context_.may_record_signatures && !std::exchange(is_search_recorded_, true)) {
+    device_->record_search(signatures_->embedded);
+  }
   if (const MemoryLimits limits = context_.get_memory_limits();
       std::exchange(memory_limits_, limits) != limits) {
     store_->set_memory_limits(limits);

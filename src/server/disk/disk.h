@@ -54,6 +54,8 @@ struct DiskContext {
   KeyRing& keys;
   /// Whether the disks may hold what release 0.1.0 cannot read.
   bool is_finalized = false;
+  /// Whether every program maintains a disk's SignatureRecord, which release 0.3.0 does not.
+  bool may_record_signatures = false;
   /// No disk opens any more.
   bool is_stopping = false;
   /// The server's last registration came from another machine, which may still use the disks.
@@ -109,6 +111,9 @@ class Disk {
   [[nodiscard]] bool is_encrypted() const { return label_.is_encrypted; }
   /// Whether it is failed, and has unencrypted data that must not remain in an encrypted store.
   [[nodiscard]] bool needs_erasure() const;
+  /// Whether its label is from OpenMode::kLabelForErasure, so that it has never served. Only those
+  /// unencrypted disks have an even id.
+  [[nodiscard]] bool is_labeled_for_erasure() const { return !is_encrypted() && disk_id_ % 2 == 0; }
   /// Whether it is this server's and encrypted, and the server has neither its key nor a tombstone.
   [[nodiscard]] bool lacks_key() const;
   /// Whether it is failed, and has served or has lost the record that would tell.
@@ -156,9 +161,11 @@ class Disk {
   void resume_serving();
   /// Advances DiskRecord::settled_generation_revision to the server's `revision`.
   void settle_generations(std::uint64_t revision);
-  /// Updates the key slots and the memory limits, raises the store's format once that is allowed,
+  /// Updates the header and the memory limits, raises the store's format once that is allowed,
   /// and extends it if the device has grown.
   void maintain_store();
+  /// Creates the key of the next format, unless it exists. Returns whether the key store has it.
+  bool reserve_key();
   /// An operator's decision to use the disk clears the evidence against it.
   void apply_directive(const proto::DiskDirective& directive);
   [[nodiscard]] bool is_draining() const { return goal_ != proto::DISK_GOAL_USE; }
@@ -192,12 +199,9 @@ class Disk {
   void search_signatures(const Result<void>& label_read);
   void check_ownership(const Result<void>& label_read);
   void acquire_device();
-  void open_store(const Result<void>& acquired);
+  void check_embedded_signatures(const Result<void>& acquired);
+  void open_store(const Result<void>& checked);
   void handle_key_slots_erased(const Result<void>& result);
-  /// Returns the first of DeviceSignatures::embedded that `record` does not list, or null.
-  [[nodiscard]] const std::string* find_new_signature(const proto::DiskRecord& record) const;
-  void check_embedded_signatures(const Result<void>& salvaged);
-  void handle_signature_verdict(const Result<void>& verdict);
   void check_blank_device();
   void handle_opened(const Result<void>& result);
   void adopt_label();
@@ -246,6 +250,7 @@ class Disk {
   /// What the last attempt to open the disk found.
   DiskLabel label_;
   Result<DeviceSignatures> signatures_;
+  bool is_search_recorded_ = false;
   /// Nonzero while that attempt has a store.
   std::uint64_t opening_disk_id_ = 0;
   /// The id of a key whose store has not opened yet. A repeated format uses it again.

@@ -1,6 +1,5 @@
 // The steps of Disk::open_disk, in order.
 
-#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include "base/utf8.h"
@@ -22,23 +21,6 @@ constexpr Duration kMaxProbeInterval = 4s;
 constexpr Duration kMinReopenInterval = 10s;
 /// A probe of a failed disk replays its log, so it may take only this fraction of the time.
 constexpr int kFailedProbeTimeDivisor = 10;
-
-/// Returns the entry of DiskRecord::earlier_signatures that names the device's size at the search.
-std::string describe_searched_size(std::uint64_t size_bytes) {
-  return fmt::format("size_bytes={}", size_bytes);
-}
-
-/// Whether `record` has the signatures of a device of `size_bytes`. Space that was added after the
-/// search may hold any data.
-bool has_signatures_for_size(const proto::DiskRecord& record, std::uint64_t size_bytes) {
-  return absl::c_linear_search(record.earlier_signatures().descriptions(),
-                               describe_searched_size(size_bytes));
-}
-
-/// Returns the last word of `description`, which is "offset_bytes=N" for an embedded signature.
-std::string_view get_signature_offset(std::string_view description) {
-  return description.substr(description.rfind(' ') + 1);
-}
 
 }  // namespace
 
@@ -102,6 +84,7 @@ void Disk::start_opening() {
   open_time_ = context_.loop.get_time();
   is_reinstated_ = false;
   maintained_size_bytes_ = 0;
+  is_search_recorded_ = false;
   slot_key_.clear();
   is_updating_key_slots_ = false;
   store_.reset();
@@ -208,8 +191,9 @@ void Disk::acquire_device() {
     opening_disk_id_ = label_.disk_id;
     // If this process has used the disk, a foreign mark must stop it at its first write.
     disk_id_ == label_.disk_id || context_.is_ownership_unconfirmed
-        ? open_store({})
-        : device_->acquire_device(context_.follows_other_machine, continue_with(&Disk::open_store));
+        ? check_embedded_signatures({})
+        : device_->acquire_device(context_.follows_other_machine,
+                                  continue_with(&Disk::check_embedded_signatures));
   } else if (user->is_closed()) {
     step_timer_.start(kUserPollInterval, [this] { acquire_device(); });
   } else {
@@ -219,9 +203,15 @@ void Disk::acquire_device() {
   }
 }
 
-void Disk::open_store(const Result<void>& acquired) {
-  if (!acquired) {
-    abort_opening(DiskStatus::kOffline, acquired.error());
+void Disk::check_embedded_signatures(const Result<void>& acquired) {
+  acquired ? device_->check_signatures(signatures_->embedded, is_encrypted(),
+                                       continue_with(&Disk::open_store))
+           : open_store(acquired);
+}
+
+void Disk::open_store(const Result<void>& checked) {
+  if (!checked) {
+    abort_opening(DiskStatus::kOffline, checked.error());
     return;
   }
   if (open_requests_.front().first == OpenMode::kEraseKeySlots && is_encrypted() &&
@@ -236,43 +226,6 @@ void Disk::open_store(const Result<void>& acquired) {
     is_record_lost_ = false;
     handle_unusable(DiskStatus::kFailed, {ErrorCode::kCorrupted, "its key has been destroyed"},
                     false);
-    return;
-  }
-  // Opening a store writes, so a device that another program may have used is only read at first.
-  // On an unencrypted disk, a guest's blocks and damage can look like any program's data.
-  if (is_encrypted() && signatures_->embedded && !signatures_->embedded->empty()) {
-    create_store();
-    store_->salvage_disk(continue_with(&Disk::check_embedded_signatures));
-  } else {
-    handle_signature_verdict({});
-  }
-}
-
-const std::string* Disk::find_new_signature(const proto::DiskRecord& record) const {
-  if (!signatures_->embedded || !has_signatures_for_size(record, size_bytes_)) {
-    return nullptr;
-  }
-  // Earlier data can change its detected type when the store overwrites a part of it.
-  const auto found = std::ranges::find_if(*signatures_->embedded, [&](const std::string& text) {
-    return std::ranges::count(record.earlier_signatures().descriptions(),
-                              get_signature_offset(text), get_signature_offset) == 0;
-  });
-  return found == signatures_->embedded->end() ? nullptr : &*found;
-}
-
-void Disk::check_embedded_signatures(const Result<void>& salvaged) {
-  proto::DiskRecord record;
-  const bool has_record =
-      salvaged && record.ParseFromString(std::string(store_->get_owner_record()));
-  const std::string* signature = has_record ? find_new_signature(record) : nullptr;
-  handle_signature_verdict(signature == nullptr
-                               ? Result<void>()
-                               : make_error(ErrorCode::kConflict, "it holds {}", *signature));
-}
-
-void Disk::handle_signature_verdict(const Result<void>& verdict) {
-  if (!verdict) {
-    abort_opening(DiskStatus::kOffline, verdict.error());
     return;
   }
   create_store();
@@ -369,18 +322,24 @@ void Disk::format_device() {
     is_erasing_ = true;
     device_->erase_device(continue_with(&Disk::handle_erased));
   } else if (context_.keys.is_enabled()) {
-    if (unused_key_id_ == 0 || !context_.keys.find_key(unused_key_id_)) {
-      unused_key_id_ = context_.keys.create_key(signatures_->serial);
-    }
-    context_.keys.save_keys(lifetime_.guard(continue_with(&Disk::create_empty_store)));
+    reserve_key()
+        ? create_empty_store({})
+        : context_.keys.save_keys(lifetime_.guard(continue_with(&Disk::create_empty_store)));
   } else {
     create_empty_store({});
   }
 }
 
+bool Disk::reserve_key() {
+  if (unused_key_id_ == 0 || !context_.keys.find_key(unused_key_id_)) {
+    unused_key_id_ = context_.keys.create_key(signatures_->serial);
+  }
+  return context_.keys.is_saved(unused_key_id_);
+}
+
 void Disk::label_for_erasure() {
   spdlog::info("disk {} looks blank, but may have unencrypted data", path_);
-  set_new_label(context_.loop.generate_random() | 1U, /*has_key=*/false);
+  set_new_label((context_.loop.generate_random() | 1U) << 1U, /*has_key=*/false);
   store_->format_disk(label_, DiskFormat::kVersion2, continue_with(&Disk::handle_labeled));
 }
 
@@ -482,13 +441,8 @@ void Disk::activate_store(const Result<void>& result) {
                          : result.error());
     return;
   }
-  if (is_encrypted() && signatures_->embedded && !has_signatures_for_size(record_, size_bytes_)) {
-    auto& descriptions = *record_.mutable_earlier_signatures()->mutable_descriptions();
-    descriptions.Assign(signatures_->embedded->begin(), signatures_->embedded->end());
-    descriptions.Add(describe_searched_size(size_bytes_));
-  }
   check_position_file();
-  unused_key_id_ = 0;
+  unused_key_id_ = is_encrypted() ? 0 : unused_key_id_;
   was_erased_ = false;
   used_file_id_ = signatures_ ? signatures_->file_id : 0;
   used_size_bytes_ = size_bytes_;
@@ -513,7 +467,7 @@ void Disk::set_closed(DiskStatus status, Error reason) {
   }
   error_ = std::move(reason);
   probe_interval_ = std::clamp(2 * probe_interval_, kMinProbeInterval, kMaxProbeInterval);
-  const bool was_replayed = status == DiskStatus::kFailed || error_.code == ErrorCode::kConflict;
+  const bool was_replayed = status == DiskStatus::kFailed;
   const Duration replay_time = was_replayed ? now - open_time_ : Duration();
   next_probe_time_ = now + std::max(probe_interval_, kFailedProbeTimeDivisor * replay_time);
 }

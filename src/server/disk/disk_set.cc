@@ -69,6 +69,8 @@ DiskSet::DiskSet(EventLoop& loop, ClusterId cluster_id, const ServerOptions& opt
     learn_paths(paths);
   }
   view.call_at_version(kMinPeerVersion, [this] { context_.is_finalized = true; });
+  view.call_at_version(ClusterVersion::kVersion4,
+                       [this] { context_.may_record_signatures = true; });
   maintenance_timer_.start(kMaintenanceInterval, [this] { maintain_disks(); });
 }
 
@@ -174,8 +176,8 @@ bool DiskSet::is_unknown(const Disk& disk) const {
       known_disk_ids_.contains(disk_id) || is_retired(disk_id)) {
     return false;
   }
-  // An interrupted erasure leaves this state on a disk that was never registered.
-  if (disk.needs_erasure() && disk.get_record().incarnations().empty()) {
+  // An interrupted erasure has destroyed the record that would show that it never served.
+  if (disk.is_labeled_for_erasure()) {
     return false;
   }
   // A cluster of release 0.2.0 has founding_id=0, and no record of its earlier removals. The disks
@@ -400,9 +402,14 @@ void DiskSet::apply_key_orders(proto::KeyOrders orders) {
   }
 }
 
-void DiskSet::close_for_conversion(std::uint64_t disk_id) {
+void DiskSet::continue_conversion(std::uint64_t disk_id, bool is_released) {
   for (Disk* disk : select_open_disks(disks_)) {
-    if (disk->get_disk_id() == disk_id && !disk->is_encrypted() && keys_.is_enabled()) {
+    if (disk->get_disk_id() != disk_id || disk->is_encrypted() || !keys_.is_enabled()) {
+      continue;
+    }
+    if (!disk->reserve_key()) {
+      keys_.save_keys([](const Result<void>& /*result*/) {});
+    } else if (is_released) {
       disk->close_disk(make_conversion_error());
     }
   }

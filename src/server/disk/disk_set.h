@@ -86,8 +86,9 @@ class DiskSet {
   /// Undoes remove_path for the path of `disk`, which serves and is not being removed.
   void restore_path(const Disk& disk);
 
-  /// Closes a released, unencrypted disk, which is then erased and formatted with a key.
-  void close_for_conversion(std::uint64_t disk_id);
+  /// Saves the future key of an unencrypted disk, so that a failing key store finds it still in
+  /// use. Afterwards it closes a released one, which is then erased and formatted with that key.
+  void continue_conversion(std::uint64_t disk_id, bool is_released);
 
   /// Fails a disk for good, now or when it opens, if it lacks what a client saw acknowledged.
   void record_client_position(std::uint64_t credential_id, const proto::DiskPosition& position);

@@ -200,6 +200,10 @@ bool KeyRing::is_erased(std::uint64_t disk_id) const {
   return content != nullptr && *content == kKeyTombstone;
 }
 
+bool KeyRing::is_saved(std::uint64_t disk_id) const {
+  return std::ranges::count(inventory_.keys(), disk_id, &proto::SealedKey::disk_id) > 0;
+}
+
 std::uint64_t KeyRing::create_key(const std::string& serial) {
   const Secret disk_key = options_.generate_disk_key();
   proto::SealedKey sealed;

@@ -28,6 +28,8 @@ class KeyRing {
   /// Returns an own disk's key, sealed to the present recovery key.
   [[nodiscard]] std::optional<proto::SealedKey> find_sealed_key(std::uint64_t disk_id) const;
   [[nodiscard]] bool is_erased(std::uint64_t disk_id) const;
+  /// Whether the key store had the key when it was last read or written.
+  [[nodiscard]] bool is_saved(std::uint64_t disk_id) const;
   /// Returns the disk id of a new key. Requires is_enabled.
   std::uint64_t create_key(const std::string& serial);
   /// Succeeds once every change up to this call is durable. Fails if the store hangs.

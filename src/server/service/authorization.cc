@@ -4,7 +4,7 @@
 
 #include "base/mutation.h"
 #include "protocol/messages/layer_codec.h"
-#include "server/archive/archive_layout.h"
+#include "storage/reserved_volumes.h"
 
 namespace kobalt {
 namespace {
@@ -31,8 +31,8 @@ Result<void> authorize_unrestricted(const ReplicaContext& context, const Caller&
   const bool is_obtainable =
       generation <= std::uint64_t{view.get_issued_generation(key.volume_id)} + 1 ||
       view.is_deleted(key.volume_id);
-  return is_obtainable && !is_archive_volume(key.volume_id) ? Result<void>()
-                                                            : deny_request(context, caller, key);
+  return is_obtainable && !is_reserved_volume(key.volume_id) ? Result<void>()
+                                                             : deny_request(context, caller, key);
 }
 
 /// The write of an earlier generation, or to a layer that was rolled back, is fenced instead.

@@ -5,8 +5,7 @@ import random
 import struct
 
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, KIB, MIB
-from known_bug import check_symptom_absent, mark_known_bug, poll_until
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, KIB, MIB, wait_until
 from verified_load import connect_nbd
 
 CHUNK_COUNT = 100
@@ -25,8 +24,8 @@ def find_index_pages(contents, generation):
 
 
 @pytest.mark.full
-@mark_known_bug("PROMISE-121")
 def test_deleted_volume_is_freed_beside_a_damaged_index_page_of_the_archive(start_cluster):
+    """PROMISE-121."""
     cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=8, index_cache="64K")
     # The second attach gives the volume's entries another generation than the archive's.
     cluster.create_and_attach_volume(CHUNK_COUNT * CHUNK_BYTES)
@@ -61,4 +60,4 @@ def test_deleted_volume_is_freed_beside_a_damaged_index_page_of_the_archive(star
     def is_space_freed():
         return all(entry["used_bytes"] < 2 * MIB for entry in cluster.query_json("disk", "list"))
 
-    check_symptom_absent(poll_until(is_space_freed, 30), "the deleted volume's blocks stay in use")
+    wait_until(is_space_freed, "the deleted volume's blocks are freed")
