@@ -10,7 +10,7 @@ foreach(source IN LISTS fuzzer_sources)
   else()
     add_library(${name} OBJECT ${source})
   endif()
-  target_link_libraries(${name} PRIVATE kobalt_gateway kobalt_protocol kobalt_security kobalt_sim
-                                        kobalt_storage)
+  target_link_libraries(${name} PRIVATE kobalt_backup kobalt_gateway kobalt_protocol kobalt_security
+                                        kobalt_sim kobalt_storage)
   add_dependencies(fuzzers ${name})
 endforeach()
