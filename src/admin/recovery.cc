@@ -7,14 +7,23 @@
 #include "protocol/messages/commit_methods.h"
 
 namespace kobalt {
+namespace {
+
+/// A recovery of a full catalog occupies the leader's thread, and then every monitor loads it.
+constexpr Duration kRecoveryTimeout = std::chrono::minutes(2);
+
+}  // namespace
 
 Result<proto::RecoverClusterReply> recover_cluster(Session& session,
                                                    const RecoverOptions& options) {
   proto::RecoverClusterRequest request;
+  request.set_request_token(session.take_request_token());
   proto::RecoverClusterReply outcome;
   const auto try_recovery = [&](Duration timeout) {
+    const bool has_leader = !outcome.refusal_reason().empty();
     return session
-        .call_monitor(kRecoverCluster, request, std::max(timeout, Session::kMonitorTimeout))
+        .call_monitor(kRecoverCluster, request,
+                      has_leader ? kRecoveryTimeout : std::max(timeout, Session::kMonitorTimeout))
         .map([&](const auto& reply) {
           outcome = reply;
           return reply.refusal_reason().empty() ? PendingWork() : reply.refusal_reason();
@@ -30,6 +39,10 @@ Result<proto::RecoverClusterReply> recover_cluster(Session& session,
                          request.set_outage_token(outcome.outage_token());
                          return try_recovery(timeout);
                        });
+  }
+  if (!result && outcome.refusal_reason() == kRunningRecoveryReason) {
+    result =
+        poll_condition(session.get_front_end(), "the recovery", kRecoveryTimeout, try_recovery);
   }
   if (!result && outcome.has_outage_token()) {
     if (outcome.may_be_outdated() && !options.accepts_outdated_archive) {
@@ -75,9 +88,11 @@ Result<proto::RecoverClusterReply> preview_quorum_override(Session& session) {
 Result<bool> override_commit_quorum(Session& session, absl::FunctionRef<bool()> may_fence_guests) {
   constexpr Duration kRegistrationDelay = std::chrono::seconds(5);
   proto::RecoverClusterRequest request;
+  request.set_request_token(session.take_request_token());
   return retry_on_conflict([&]() -> Result<bool> {
-           const Result<proto::RecoverClusterReply> reply =
-               session.call_monitor(kOverrideQuorum, request);
+           const Result<proto::RecoverClusterReply> reply = session.call_monitor(
+               kOverrideQuorum, request,
+               request.has_outage_token() ? kRecoveryTimeout : Session::kMonitorTimeout);
            if (reply && reply->has_outage_token()) {
              if (reply->may_be_outdated() && reply->volume_count() > 0 && !may_fence_guests()) {
                return make_error(ErrorCode::kFailedPrecondition,

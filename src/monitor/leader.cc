@@ -31,6 +31,7 @@ constexpr int kMaxDeletionsPerHeartbeat = 4096;
 Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, ChangeLog& log,
                ReplayedLog content, Task restart_handler)
     : loop_(context.loop),
+      log_(log),
       options_(store_context.options),
       tick_interval_(std::min(store_context.get_keepalive_interval(), options_.epoch_interval)),
       state_(std::move(content.state)),
@@ -56,7 +57,7 @@ Leader::Leader(const RpcContext& context, const KeyValueContext& store_context, 
       status_(context, store_context,
               {state_, tracker_, membership_, plans_, quorum_, gateways_, releases_}),
       space_meter_(context, state_, tracker_),
-      lost_changes_(context, state_, space_meter_),
+      lost_changes_(context, state_, tracker_, space_meter_),
       retained_sources_(context, state_, tracker_),
       events_({state_, tracker_, status_, options_, [this] { return get_status(0); }}, pipeline_,
               store_context.leader_token + log.get_term()),
@@ -77,6 +78,9 @@ void Leader::handle_tick() {
   status_.advance_time();
   events_.advance_time();
   quorum_.expire_polls();
+  if (pipeline_.is_marked_stale() || lost_changes_.has_pending_archive()) {
+    log_.extend_election_timeout(offered_archive_bytes_);
+  }
   // A retention runs only while `volume restore` could commit.
   if (quorum_.is_reachable() && !pipeline_.is_marked_stale()) {
     trash_time_ += tracker_.get_running_time() - previous_time;
@@ -231,7 +235,7 @@ Result<std::string> Leader::handle_heartbeat(proto::HeartbeatRequest request,
                                                 proto::HeartbeatReply::kUpdateFieldNumber);
   }
   activity_.record_heartbeat(*server_id, request.samples());
-  lost_changes_.record_heartbeat(*server_id);
+  lost_changes_.record_heartbeat(*server_id, request.archive_sequence());
   row_confirmation_.handle_heartbeat(request, reply);
   key_custody_.record_heartbeat(*server_id, request.disk_heartbeat().keys());
   tracker_.record_heartbeat(std::move(request));
@@ -285,8 +289,22 @@ void Leader::handle_commit_poll(const proto::CommitReport& report, Responder res
 }
 
 Result<proto::OfferArchiveReply> Leader::handle_archive_offer(proto::OfferArchiveRequest offer) {
+  offered_archive_bytes_ = std::max(offered_archive_bytes_, offer.size_bytes());
+  log_.extend_election_timeout(offered_archive_bytes_);
   return state_.get_stale_reason().empty() ? lost_changes_.handle_offer(offer)
                                            : recovery_.handle_offer(std::move(offer));
+}
+
+void Leader::run_long_step(Task task) {
+  log_.extend_election_timeout(state_.get_catalog_totals().record_bytes);
+  if (log_.has_timeout_extension()) {
+    // Each batch of queries ends with a transaction.
+    pipeline_.submit_operation(
+        TransactionPipeline::Scope::kQuery,
+        [task = std::move(task)](ChangeDraft& /*draft*/) mutable { return std::move(task); });
+  } else {
+    task();
+  }
 }
 
 Result<void> Leader::check_commit_related(const proto::KnownState& known) const {

@@ -59,6 +59,9 @@ class Leader {
   GatewayAuthorizer& get_authorizer() { return authorizer_; }
   CommitQuorum& get_quorum() { return quorum_; }
   TransactionPipeline& get_pipeline() { return pipeline_; }
+  /// Runs `task`, which processes the whole state, once the followers know that it may take long.
+  void run_long_step(Task task);
+
   RecoveryService& get_recovery() { return recovery_; }
   [[nodiscard]] const LostChangeFinder& get_lost_changes() const { return lost_changes_; }
   StatusService& get_status_service() { return status_; }
@@ -113,6 +116,7 @@ class Leader {
   void add_deletable_copies(ServerId server_id, proto::HeartbeatReply& reply) const;
 
   EventLoop& loop_;
+  ChangeLog& log_;
   const MonitorOptions& options_;
   Duration tick_interval_;
   ClusterState state_;
@@ -141,6 +145,8 @@ class Leader {
   StatusService status_;
   SpaceMeter space_meter_;
   LostChangeFinder lost_changes_;
+  /// The largest archive that a server has offered in this term.
+  std::uint64_t offered_archive_bytes_ = 0;
   RetainedSourceSender retained_sources_;
   EventRecorder events_;
   BackupScheduler backups_{loop_, options_, state_, leases_};

@@ -561,16 +561,19 @@ void add_admin_routes(RequestRouter& router) {
         leader.get_recovery().recover_cluster(request, leader.get_outage_token(),
                                               std::move(responder), author);
       });
-  router.route_request(
-      kOverrideQuorum, [](Leader& leader, const auto& request, Responder responder) {
-        if (const Result<void> contacted = check_server_contact(leader); !contacted) {
-          responder.send_error(contacted.error());
-          return;
-        }
-        const AuditAuthor author = leader.get_events().make_author(responder.get_caller(), request);
-        leader.get_recovery().override_quorum(request, leader.get_outage_token(),
-                                              std::move(responder), author);
-      });
+  router.route_request(kOverrideQuorum, [](Leader& leader, const auto& request,
+                                           Responder responder) {
+    if (const Result<void> contacted = check_server_contact(leader); !contacted) {
+      responder.send_error(contacted.error());
+      return;
+    }
+    Task task = [&leader, request, responder = std::move(responder)]() mutable {
+      const AuditAuthor author = leader.get_events().make_author(responder.get_caller(), request);
+      leader.get_recovery().override_quorum(request, leader.get_outage_token(),
+                                            std::move(responder), author);
+    };
+    request.has_outage_token() ? leader.run_long_step(std::move(task)) : task();
+  });
   router.route_update(kFoundCluster, Scope::kRecords,
                       [](Leader& leader, ChangeDraft& draft, const proto::Empty&) {
                         found_cluster(draft, leader.get_options().read_unix_milliseconds());

@@ -610,7 +610,8 @@ def test_concurrent_copies_of_a_snapshot_detach_succeed(start_cluster):
     for index in range(10):
         cluster.attach_volume("disk@base")
         connections = []
-        for api.url in api.settings["urls"]:
+        for url in api.settings["urls"]:
+            api.url = url
             headers = {"Idempotency-Key": str(index)}
             connections.append(api.start_request("POST", path, {"gateway": "gateway-1"}, headers))
         for connection in connections:

@@ -25,9 +25,9 @@ def encode_snapshot_request(method_id, snapshot_index, clone_name=""):
 
 def run_commands(cluster, frames):
     """The wire protocol is faster than the command line. The tokens make a repetition safe."""
-    (address,) = cluster.read_config()["monitor_addresses"]
 
     def try_commands():
+        address = wait_until(cluster.get_status, "a monitor leads")["leader"]
         with contextlib.suppress(OSError, struct.error), WireClient(address) as client:
             assert client.authenticate_caller(read_credential(cluster, "admin"))
             client.socket.sendall(b"".join(frames))

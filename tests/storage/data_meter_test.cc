@@ -63,6 +63,14 @@ TEST_F(DataMeterTest, FollowsWritesOverwritesDiscardsAndDeletions) {
   EXPECT_THAT(measure_volumes({get_partition_id(kKey) + 1}).value(), IsEmpty());
 }
 
+TEST_F(DataMeterTest, ReportsTheHighestLayerWithData) {
+  write_layers(1, 6);
+  EXPECT_EQ(measure_volumes().value().at(0).highest_layer_id, 5U);
+  current_layer_id = 9;
+  ASSERT_TRUE(write_blocks({1, 0}, {0, 1}));
+  EXPECT_EQ(measure_volumes().value().at(0).highest_layer_id, 9U);
+}
+
 TEST_F(DataMeterTest, ExclusiveDataIsWhatDeletingTheViewFrees) {
   // Four snapshots, a rollback to the second, and another to the first.
   const std::vector views{make_view({0}),          make_view({0, 1}),    make_view({0, 1, 2}),

@@ -14,14 +14,19 @@ namespace {
 
 constexpr Duration kSurveyInterval = std::chrono::seconds(2);
 constexpr Duration kAcceptedSurveyInterval = std::chrono::minutes(10);
+/// A survey takes at most the inverse of this as its share of the time.
+constexpr int kSurveyIntervalFactor = 4;
+/// A server repeats its offer well within this time.
+constexpr Duration kOfferTimeout = std::chrono::seconds(10);
 /// Each measurement makes every server read index pages.
 constexpr Duration kMeasurementInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
 LostChangeFinder::LostChangeFinder(const RpcContext& context, const ClusterState& state,
-                                   SpaceMeter& space_meter)
+                                   const ServerTracker& tracker, SpaceMeter& space_meter)
     : state_(state),
+      tracker_(tracker),
       space_meter_(space_meter),
       deletions_(context, state),
       survey_timer_(context.loop) {
@@ -57,6 +62,14 @@ Result<void> LostChangeFinder::check_archive_replaceable(const proto::CommitRepo
                     sequence);
 }
 
+void LostChangeFinder::record_heartbeat(ServerId server_id, std::uint64_t archive_sequence) {
+  deletions_.record_heartbeat(server_id);
+  if (find_range(archive_sequence)) {
+    later_archives_.try_emplace(
+        server_id, LaterArchive{archive_sequence, tracker_.get_running_time() + kOfferTimeout});
+  }
+}
+
 proto::OfferArchiveReply LostChangeFinder::handle_offer(const proto::OfferArchiveRequest& offer) {
   proto::OfferArchiveReply reply;
   const std::uint64_t sequence = offer.known_state().archive_sequence();
@@ -64,6 +77,7 @@ proto::OfferArchiveReply LostChangeFinder::handle_offer(const proto::OfferArchiv
     downloads_.erase(offer.server_id());
     return reply;
   }
+  later_archives_[offer.server_id()] = {sequence, tracker_.get_running_time() + kOfferTimeout};
   std::optional<Result<ClusterState>> archive =
       downloads_[offer.server_id()].add_piece(offer, reply);
   if (!archive) {
@@ -97,37 +111,65 @@ void LostChangeFinder::restore_lost_changes(ChangeDraft& draft, LeaseTable& leas
 }
 
 Result<void> LostChangeFinder::check_complete() const {
-  if (!archives_.empty()) {
+  const auto is_arriving = [this](const auto& entry) {
+    return find_range(entry.second.sequence) && !unreadable_server_ids_.contains(entry.first) &&
+           tracker_.get_running_time() < entry.second.deadline;
+  };
+  if (!archives_.empty() || std::ranges::any_of(later_archives_, is_arriving)) {
     return make_error(ErrorCode::kUnavailable, "the leader is taking over a later archive");
+  }
+  for (const auto& [server_id, entry] : state_.get_map().servers) {
+    if (tracker_.get_view(server_id).liveness == Liveness::kUnknown) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the leader does not know yet whether server {} has a later archive",
+                        server_id);
+    }
   }
   return deletions_.check_complete();
 }
 
 void LostChangeFinder::start_survey() {
-  space_meter_.measure_volumes(
-      lifetime_.guard([this](const Result<std::shared_ptr<const SpaceMeter::VolumeBytes>>& usage) {
-        if (usage) {
-          for (const auto& [volume_id, used_bytes] : **usage) {
-            if (!state_.get_volumes().contains(volume_id) && !state_.is_deleted(volume_id)) {
-              unknown_volume_ids_.insert(volume_id);
-            }
-          }
+  survey_start_time_ = tracker_.get_running_time();
+  space_meter_.measure_highest_layers(
+      lifetime_.guard([this](const Result<SpaceMeter::HighestLayers>& layers) {
+        if (layers) {
+          record_layers(*layers);
         }
-        measure_next_volume(0);
+        is_survey_complete_ = layers.has_value();
+        measure_next_volume();
       }));
 }
 
-void LostChangeFinder::measure_next_volume(VolumeId previous_id) {
-  const auto& volume_ids = state_.get_catalog_totals().unverified_ids;
-  const auto next = volume_ids.upper_bound(previous_id);
-  if (next == volume_ids.end()) {
+void LostChangeFinder::record_layers(const SpaceMeter::HighestLayers& layers) {
+  for (const auto& [volume_id, layer_id] : layers) {
+    if (!state_.get_volumes().contains(volume_id) && !state_.is_deleted(volume_id)) {
+      unknown_volume_ids_.insert(volume_id);
+    } else if (!state_.get_catalog_totals().unverified_ids.contains(volume_id)) {
+      continue;
+    } else if (layer_id == SpaceMeter::kUnknownLayer) {
+      unmeasured_volume_ids_.insert(volume_id);
+    } else if (layer_id >= state_.get_volumes().at(volume_id).first_unverified_layer()) {
+      changed_volume_ids_.insert(volume_id);
+    }
+  }
+}
+
+void LostChangeFinder::measure_next_volume() {
+  const auto& unverified_ids = state_.get_catalog_totals().unverified_ids;
+  while (!unmeasured_volume_ids_.empty() &&
+         !unverified_ids.contains(*unmeasured_volume_ids_.begin())) {
+    unmeasured_volume_ids_.erase(unmeasured_volume_ids_.begin());
+  }
+  if (unmeasured_volume_ids_.empty()) {
     const bool is_accepted =
-        volume_ids.empty() && state_.get_commits().lost_changes().is_accepted();
-    survey_timer_.start(is_accepted ? kAcceptedSurveyInterval : kSurveyInterval,
-                        [this] { start_survey(); });
+        unverified_ids.empty() && state_.get_commits().lost_changes().is_accepted();
+    survey_timer_.start(
+        std::max(is_accepted ? kAcceptedSurveyInterval : kSurveyInterval,
+                 kSurveyIntervalFactor * (tracker_.get_running_time() - survey_start_time_)),
+        [this] { start_survey(); });
     return;
   }
-  const VolumeId volume_id = *next;
+  const VolumeId volume_id = *unmeasured_volume_ids_.begin();
   const proto::VolumeRecord& volume = state_.get_volumes().at(volume_id);
   LayerSet later_layers;
   later_layers.add_range({volume.first_unverified_layer(), get_top_layer(volume.layers())});
@@ -137,8 +179,9 @@ void LostChangeFinder::measure_next_volume(VolumeId previous_id) {
         if (used_bytes && used_bytes->front() > 0) {
           changed_volume_ids_.insert(volume_id);
         }
-        survey_timer_.start(kMeasurementInterval,
-                            [this, volume_id] { measure_next_volume(volume_id); });
+        is_survey_complete_ = is_survey_complete_ && used_bytes;
+        unmeasured_volume_ids_.erase(volume_id);
+        survey_timer_.start(kMeasurementInterval, [this] { measure_next_volume(); });
       }));
 }
 
@@ -149,8 +192,11 @@ void LostChangeFinder::add_to_status(proto::ClusterStatus& status) const {
     findings.push_back(make_finding(
         "unverified_volumes", "the cluster",
         fmt::format("has {} unverified volumes after a recovery from an outdated state; start "
-                    "every server that is not lost, then run `kobalt volume accept`",
-                    unverified_ids.size())));
+                    "every server that is not lost, {}then run `kobalt volume accept`",
+                    unverified_ids.size(),
+                    is_survey_complete_ && unmeasured_volume_ids_.empty() && check_complete()
+                        ? ""
+                        : "wait until the leader has searched them for lost changes, ")));
   }
   for (const VolumeId volume_id : changed_volume_ids_) {
     if (unverified_ids.contains(volume_id)) {

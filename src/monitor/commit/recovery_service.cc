@@ -9,6 +9,7 @@
 #include "monitor/commit/archive_proof.h"
 #include "monitor/state/commit_history.h"
 #include "monitor/state/log_replayer.h"
+#include "protocol/messages/commit_methods.h"
 
 namespace kobalt {
 namespace {
@@ -74,7 +75,7 @@ void RecoveryService::recover_cluster(const proto::RecoverClusterRequest& reques
                                       const AuditAuthor& author) {
   proto::RecoverClusterReply reply;
   if (is_running()) {
-    reply = make_refusal("a recovery is running");
+    reply = make_refusal(kRunningRecoveryReason);
   } else if (!state_.get_stale_reason().empty()) {
     // A confirmation gives up only the servers that have had the time to report.
     const bool is_collected =
@@ -85,10 +86,13 @@ void RecoveryService::recover_cluster(const proto::RecoverClusterRequest& reques
              state_.get_map().servers.empty()) {
     reply =
         make_refusal("too few servers have reported to tell whether etcd is current; start them");
+  } else {
+    responder.send_reply(describe_current_state(request));
+    return;
   }
   if (reply.was_recovered()) {
     start_attempt(archives_.plan_recovery(state_, loop_.generate_random(), author),
-                  std::move(responder));
+                  request.request_token(), std::move(responder));
   } else {
     responder.send_reply(reply);
   }
@@ -104,7 +108,7 @@ void RecoveryService::override_quorum(const proto::RecoverClusterRequest& reques
     responder.send_error(
         {ErrorCode::kUnavailable, "the leader is waiting for the servers' reports"});
   } else if (quorum_.is_reachable()) {
-    responder.send_reply(proto::RecoverClusterReply());
+    responder.send_reply(describe_current_state(request));
   } else if (!pipeline_.is_established() && !state_.is_enabled(Feature::kStoredRows)) {
     responder.send_error(
         {ErrorCode::kFailedPrecondition,
@@ -120,11 +124,27 @@ void RecoveryService::override_quorum(const proto::RecoverClusterRequest& reques
     // The commit that waits for its quorum has not taken effect, and is dropped.
     start_attempt(
         plan_quorum_override(state_, pipeline_.is_established(), loop_.generate_random(), author),
-        std::move(responder));
+        request.request_token(), std::move(responder));
   }
 }
 
-void RecoveryService::start_attempt(RecoveryPlan plan, Responder responder) {
+proto::RecoverClusterReply RecoveryService::describe_current_state(
+    const proto::RecoverClusterRequest& request) const {
+  proto::RecoverClusterReply reply;
+  if (state_.get_commands().has_token(request.request_token())) {
+    const proto::LostChanges& lost = state_.get_commits().lost_changes();
+    reply.set_was_recovered(true);
+    reply.set_may_be_outdated(!lost.ranges().empty() && !lost.is_accepted());
+    reply.set_volume_count(state_.get_volumes().size());
+  }
+  return reply;
+}
+
+void RecoveryService::start_attempt(RecoveryPlan plan, std::uint64_t request_token,
+                                    Responder responder) {
+  if (request_token != 0) {
+    plan.snapshot.add_command_tokens(request_token);
+  }
   const Duration timeout = plan.snapshot.has_commit_history() ? kExchangeTimeout : Duration::zero();
   attempt_ = {std::move(plan), std::move(responder)};
   const auto start_exchange = [this, timeout] {

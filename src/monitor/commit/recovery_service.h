@@ -40,7 +40,10 @@ class RecoveryService {
     absl::btree_set<ServerId> server_ids;
   };
 
-  void start_attempt(RecoveryPlan plan, Responder responder);
+  /// Returns the reply for a current state, which the request's command may have recovered.
+  [[nodiscard]] proto::RecoverClusterReply describe_current_state(
+      const proto::RecoverClusterRequest& request) const;
+  void start_attempt(RecoveryPlan plan, std::uint64_t request_token, Responder responder);
   [[nodiscard]] bool has_every_voter() const;
   void finish_attempt();
 

@@ -6,12 +6,16 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "monitor/log/page_codec.h"
 
 namespace kobalt {
 namespace {
 
 constexpr std::int64_t kCompactionIntervalRevisions = 1024;
+/// A step of a recovery takes up to 0.2 s per MiB on a busy machine.
+constexpr std::uint64_t kStateBytesPerSecond = kMiB;
+constexpr std::uint64_t kMaxExtensionSeconds = 60;
 
 Error make_deposed_error() { return {ErrorCode::kNotLeader, "another monitor claimed the log"}; }
 
@@ -35,6 +39,17 @@ void ChangeLog::claim_log(std::uint64_t end_hash, Task completion) {
   first_hash_ = head_.first_hash();
   end_hash_ = end_hash;
   swap_head({}, std::move(completion));
+}
+
+void ChangeLog::extend_election_timeout(std::uint64_t state_bytes) {
+  const std::chrono::seconds extension(
+      std::min(state_bytes / kStateBytesPerSecond, kMaxExtensionSeconds));
+  const TimePoint now = context_.loop.get_time();
+  if (now >= extension_end_time_ || extension >= timeout_extension_) {
+    timeout_extension_ = extension;
+    // One long step can follow another before the next call.
+    extension_end_time_ = now + 2 * extension;
+  }
 }
 
 void ChangeLog::append_bytes(std::string bytes, Task completion) {
@@ -129,6 +144,7 @@ void ChangeLog::swap_head(Transaction transaction, Task completion) {
   head_.set_sequence(head_.sequence() + 1);
   const TimePoint now = context_.loop.get_time();
   head_.set_server_count(context_.server_contacts.count_contacts(now));
+  head_.set_timeout_extension_seconds(now < extension_end_time_ ? timeout_extension_.count() : 0);
   // A refused migration leaves the head as release 0.1.0 wrote it.
   const bool is_migrated =
       head_.schema_version() > static_cast<std::uint32_t>(ClusterVersion::kVersion1);
@@ -171,6 +187,11 @@ void ChangeLog::handle_outcome(const Result<TransactionOutcome>& outcome) {
     return;
   }
   head_value_ = new_value;
+  if (const std::uint32_t seconds = head_.timeout_extension_seconds();
+      std::exchange(logged_extension_seconds_, seconds) < seconds) {
+    spdlog::info("monitor {} extends the election timeout by {} s, for a recovery",
+                 context_.options.address, seconds);
+  }
   compact_history(outcome->revision);
   std::exchange(pending_completion_, nullptr)();
 }

@@ -37,6 +37,11 @@ class ChangeLog {
   /// Empty `bytes` only confirm that no other monitor had claimed the log when the call began.
   void append_bytes(std::string bytes, Task completion);
 
+  /// From the next transaction on, and for a while, the followers wait longer for a silent leader:
+  /// as long as the processing of a whole state of `state_bytes` can occupy its thread.
+  void extend_election_timeout(std::uint64_t state_bytes);
+  [[nodiscard]] bool has_timeout_extension() const { return timeout_extension_.count() > 0; }
+
   /// Takes effect with the next transaction.
   void raise_term(std::uint64_t min_term) { head_.set_term(std::max(head_.term(), min_term)); }
 
@@ -84,6 +89,9 @@ class ChangeLog {
   Transaction pending_transaction_;
   Task pending_completion_;
   TimePoint transaction_start_time_;
+  std::chrono::seconds timeout_extension_{0};
+  std::uint32_t logged_extension_seconds_ = 0;
+  TimePoint extension_end_time_ = TimePoint::min();
   /// The hash chain, which `head_` holds only once the upgrade is finalized.
   std::uint64_t first_hash_ = 0;
   std::uint64_t end_hash_ = 0;

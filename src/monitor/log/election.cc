@@ -35,6 +35,8 @@ void Election::handle_head(Result<std::string> value) {
     return;
   }
   const TimePoint now = context_.loop.get_time();
+  // The servers also turn to other monitors while the leader's thread is occupied.
+  const std::chrono::seconds extension(head->timeout_extension_seconds());
   if (head_value_.empty() || head->term() != term_ || !is_better_connected(*head)) {
     connected_time_ = now;
   }
@@ -44,10 +46,10 @@ void Election::handle_head(Result<std::string> value) {
     head_value_ = *value;
     change_time_ = now;
   }
-  const bool is_vacant =
-      value->empty() || head->leader_token() == context_.leader_token ||
-      echoes_.is_follower_ahead() ||
-      now - std::min(change_time_, connected_time_) >= context_.options.election_timeout;
+  const bool is_vacant = value->empty() || head->leader_token() == context_.leader_token ||
+                         (echoes_.is_follower_ahead() && extension.count() == 0) ||
+                         now - std::min(change_time_, connected_time_) >=
+                             context_.options.election_timeout + extension;
   if (!is_vacant) {
     set_description(fmt::format("the leader is {}", head->leader_address()));
   }

@@ -27,6 +27,17 @@ void add_reply(const proto::MeasureVolumesReply& reply, SpaceMeter::VolumeBytes&
   }
 }
 
+void add_reply(const proto::MeasureVolumesReply& reply, SpaceMeter::HighestLayers& layers) {
+  VolumeId volume_id = 0;
+  for (int index = 0; index < reply.volume_id_deltas_size(); ++index) {
+    volume_id += reply.volume_id_deltas(index);
+    LayerId& layer_id = layers[volume_id];
+    layer_id = index < reply.highest_layer_ids_size()
+                   ? std::max<LayerId>(layer_id, reply.highest_layer_ids(index))
+                   : SpaceMeter::kUnknownLayer;
+  }
+}
+
 void add_reply(const proto::MeasureExclusiveDataReply& reply, std::vector<std::uint64_t>& sum) {
   sum.resize(reply.block_counts_size());
   for (int index = 0; index < reply.block_counts_size(); ++index) {
@@ -170,6 +181,15 @@ void SpaceMeter::measure_volumes(Callback<std::shared_ptr<const VolumeBytes>> ca
   using VolumeSurvey =
       Survey<proto::MeasureVolumesRequest, proto::MeasureVolumesReply, VolumeBytes>;
   start_round(std::make_shared<VolumeSurvey>(VolumeSurvey{kMeasureVolumes, {}, std::move(finish)}));
+}
+
+void SpaceMeter::measure_highest_layers(Callback<HighestLayers> callback) {
+  proto::MeasureVolumesRequest request;
+  request.set_needs_layers(true);
+  using LayerSurvey =
+      Survey<proto::MeasureVolumesRequest, proto::MeasureVolumesReply, HighestLayers>;
+  start_round(
+      std::make_shared<LayerSurvey>(LayerSurvey{kMeasureVolumes, request, std::move(callback)}));
 }
 
 void SpaceMeter::measure_exclusive_bytes(VolumeId volume_id, const std::vector<LayerSet>& views,

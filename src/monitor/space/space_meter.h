@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <limits>
 #include <map>
 #include <memory>
 #include <string>
@@ -27,6 +28,11 @@ class SpaceMeter {
   /// One copy of the data of each volume and its snapshots, in bytes. Omits the empty volumes.
   using VolumeBytes = absl::flat_hash_map<VolumeId, std::uint64_t>;
 
+  /// For each volume with data, a bound of the layers that have it.
+  using HighestLayers = absl::flat_hash_map<VolumeId, LayerId>;
+  /// The bound from a server that reports none.
+  static constexpr LayerId kUnknownLayer = std::numeric_limits<LayerId>::max();
+
   /// The references outlive the meter.
   SpaceMeter(const RpcContext& context, const ClusterState& state, const ServerTracker& tracker)
       : context_(context), state_(state), tracker_(tracker) {}
@@ -34,6 +40,8 @@ class SpaceMeter {
   /// Concurrent calls share one measurement. Its result is reused for ten times as long as it took,
   /// and at most 10 s; `callback` then runs inside the call.
   void measure_volumes(Callback<std::shared_ptr<const VolumeBytes>> callback);
+
+  void measure_highest_layers(Callback<HighestLayers> callback);
 
   /// `views` are the layers of the volume and of all its snapshots, in any order. Returns for each
   /// the bytes of one copy that deleting it alone would free. The servers read index pages for it.

@@ -6,6 +6,9 @@
 
 namespace kobalt {
 
+/// The `refusal_reason` after which the recovery still takes effect.
+inline constexpr const char* kRunningRecoveryReason = "a recovery is running";
+
 /// What a recovery adds to the epoch and the other counters. More than monitors issue in the time
 /// for which they can run without archiving.
 inline constexpr std::uint32_t kCounterGap = 1 << 20;

@@ -45,7 +45,8 @@ void query_disks(const ReplicaContext& context, const Request& request, Query qu
       });
 }
 
-proto::MeasureVolumesReply sum_volumes(const std::vector<std::vector<VolumeUsage>>& disk_lists) {
+proto::MeasureVolumesReply sum_volumes(bool needs_layers,
+                                       const std::vector<std::vector<VolumeUsage>>& disk_lists) {
   std::vector<std::span<const VolumeUsage>> remainders(disk_lists.begin(), disk_lists.end());
   const auto get_next_id = [](const auto& remainder) { return remainder.front().volume_id; };
   proto::MeasureVolumesReply reply;
@@ -56,21 +57,27 @@ proto::MeasureVolumesReply sum_volumes(const std::vector<std::vector<VolumeUsage
     }
     const VolumeId volume_id = get_next_id(std::ranges::min(remainders, {}, get_next_id));
     std::uint64_t block_count = 0;
+    LayerId highest_layer_id = 0;
     for (std::span<const VolumeUsage>& remainder : remainders) {
       if (get_next_id(remainder) == volume_id) {
         block_count += remainder.front().data_block_count;
+        highest_layer_id = std::max(highest_layer_id, remainder.front().highest_layer_id);
         remainder = remainder.subspan(1);
       }
     }
     reply.add_volume_id_deltas(volume_id - std::exchange(previous_id, volume_id));
     reply.add_block_counts(block_count);
+    if (needs_layers) {
+      reply.add_highest_layer_ids(highest_layer_id);
+    }
   }
 }
 
 void measure_volumes(const ReplicaContext& context, const proto::MeasureVolumesRequest& request,
                      Responder responder) {
   query_disks<std::vector<VolumeUsage>>(context, request, std::mem_fn(&DiskStore::measure_volumes),
-                                        sum_volumes, std::move(responder));
+                                        std::bind_front(sum_volumes, request.needs_layers()),
+                                        std::move(responder));
 }
 
 void measure_exclusive_data(const ReplicaContext& context,

@@ -117,6 +117,8 @@ struct ListedChunk {
 struct VolumeUsage {
   VolumeId volume_id = 0;
   std::uint64_t data_block_count = 0;
+  /// No data is in a higher layer. It does not fall while the volume has data.
+  LayerId highest_layer_id = 0;
 
   friend bool operator==(const VolumeUsage&, const VolumeUsage&) = default;
 };

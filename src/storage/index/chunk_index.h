@@ -67,6 +67,10 @@ struct Chunk {
     return nullptr;
   }
   [[nodiscard]] bool has_layers() const { return !layers.empty() || paged_layers; }
+  [[nodiscard]] LayerId get_highest_layer_id() const {
+    return std::max(layers.empty() ? 0 : layers.back().layer_id,
+                    paged_layers ? paged_layers->highest_layer_id : 0);
+  }
   [[nodiscard]] std::uint32_t count_unresolved_blocks() const {
     std::uint32_t block_count = 0;
     for (const Layer& layer : layers) {
