@@ -321,6 +321,7 @@ class FakeMonitor {
       reply.set_lease_nanoseconds(kLeaseDuration.count());
       for (const proto::Attachment& attachment : request.attachments()) {
         renewed_volume_ids.insert(attachment.volume_id());
+        is_flattened |= attachment.is_flattened();
         if (attachment.generation() < volume.generation()) {
           *reply.add_fenced() = attachment;
         } else if (attachment.settings_revision() != volume.settings_revision()) {
@@ -341,6 +342,7 @@ class FakeMonitor {
   proto::VolumeInfo volume;
   bool is_clean = true;
   bool has_unfenced_server = false;
+  bool is_flattened = false;
   /// A renewal that includes this volume is refused.
   VolumeId volume_id_in_doubt = 0;
   absl::btree_set<VolumeId> renewed_volume_ids;

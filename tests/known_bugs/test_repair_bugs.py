@@ -4,8 +4,7 @@ import collections
 import random
 import time
 
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, MIB, TIMEOUT_SECONDS, wait_until
-from disk_faults import flip_bits
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, TIMEOUT_SECONDS, wait_until
 from disk_steps import cover_first_disks
 from known_bug import (
     SMALL_CLUSTER,
@@ -19,9 +18,7 @@ from known_bug import (
     wait_for_request,
 )
 from test_damaged_rebuilds import write_block_with_one_good_copy
-from test_flatten import create_clone
 from test_stalls import start_snapshot_without_quorum
-from transfer_support import write_volume
 from verified_load import NEW_BLOCK, connect_nbd, start_write, wait_for_export
 
 
@@ -90,17 +87,3 @@ def test_restarted_server_votes_within_3_seconds_while_another_disk_is_slow(star
         cluster.start_processes("server-1")
         for latency in measure_write_latencies(handle, write_count=100_000, duration_seconds=12):
             check_symptom_absent(latency < 3, f"a write took {latency:.1f} s")
-
-
-@mark_known_bug("HANG-204")
-def test_clone_reads_around_an_unavailable_origin_block_that_is_overwritten(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    origin_block = create_clone(cluster, MIB)[BLOCK_BYTES : 2 * BLOCK_BYTES]
-    cluster.wait_until_healthy()
-    write_volume(cluster, "disk", BLOCK_BYTES, NEW_BLOCK)
-    down_name, *damaged_names = cluster.get_names("server")
-    cluster.kill_processes(down_name)
-    paths = [path for name in damaged_names for path in cluster.get_disk_paths(name)]
-    assert flip_bits(paths, lambda _offset, block: block == origin_block) >= len(paths)
-    outcome = try_read(connect_nbd(cluster.attach_volume("disk")), 0, size_bytes=3 * BLOCK_BYTES)
-    check_symptom_absent(outcome == "ok", f"the read of three available blocks is {outcome}")

@@ -19,49 +19,38 @@ CachedRead::CachedRead(OriginCache& cache, const OriginKey& origin, ChunkIndex c
   });
 }
 
-BlockRange CachedRead::claim_missing_blocks() {
-  KOBALT_CHECK(claimed_count_ == 0);
-  claimed_range_ = {};
+const BlockMask& CachedRead::claim_missing_blocks(bool ignores_other_claims) {
+  KOBALT_CHECK(fetching_.none());
   for (std::uint32_t block = range_.first_block; block < range_.get_end_block(); ++block) {
-    if (is_narrowed_ && claimed_count_ > 0 && block > claimed_range_.get_end_block()) {
-      break;
-    }
     if (present_[block]) {
       continue;
     }
     const OriginCache::Lookup lookup = cache_.look_up_block(get_key(block), get_output(block));
     if (lookup == OriginCache::Lookup::kClaimed) {
       claimed_.set(block);
-      if (claimed_count_++ == 0) {
-        claimed_range_.first_block = static_cast<std::uint16_t>(block);
-      }
-      claimed_range_.block_count =
-          static_cast<std::uint16_t>(block + 1 - claimed_range_.first_block);
-    } else if (lookup != OriginCache::Lookup::kPending) {
+      fetching_.set(block);
+    } else if (lookup == OriginCache::Lookup::kPending) {
+      fetching_[block] = ignores_other_claims;
+    } else {
       set_block(block, lookup == OriginCache::Lookup::kData ? get_output(block) : nullptr);
     }
   }
-  return claimed_range_;
+  return fetching_;
 }
 
 void CachedRead::add_fetched_blocks(const ChunkFragment& blocks) {
   FragmentCursor cursor(blocks);
-  for (std::uint32_t block = claimed_range_.first_block; claimed_count_ > 0; ++block) {
+  for (std::uint32_t block = range_.first_block; block < range_.get_end_block(); ++block) {
     const std::byte* data = cursor.read_block(block).data;
     if (claimed_[block]) {
-      claimed_.reset(block);
-      --claimed_count_;
       cache_.store_block(get_key(block), data);
+    }
+    if (fetching_[block]) {
       set_block(block, data);
     }
   }
-}
-
-bool CachedRead::narrow_claims() {
-  const bool has_gaps = claimed_count_ < claimed_range_.block_count;
-  is_narrowed_ = true;
-  release_claims();
-  return has_gaps;
+  claimed_.reset();
+  fetching_.reset();
 }
 
 ChunkFragment CachedRead::take_result() {
@@ -84,10 +73,8 @@ void CachedRead::set_block(std::uint32_t block, const std::byte* data) {
 }
 
 void CachedRead::release_claims() {
-  for (std::uint32_t block = claimed_range_.first_block; claimed_count_ > 0; ++block) {
+  for (std::uint32_t block = range_.first_block; block < range_.get_end_block(); ++block) {
     if (claimed_[block]) {
-      claimed_.reset(block);
-      --claimed_count_;
       cache_.release_claim(get_key(block));
     }
   }

@@ -15,15 +15,14 @@ class CachedRead {
   CachedRead& operator=(const CachedRead&) = delete;
   ~CachedRead() { release_claims(); }
 
-  /// Takes the cached blocks, and claims those that nobody is fetching. Returns the range to fetch,
-  /// which is empty if the read is complete or waits for the claims of others.
-  BlockRange claim_missing_blocks();
-  /// `blocks` is the content of the claimed range.
+  /// Takes the cached blocks, and claims those that nobody is fetching. Returns the blocks to
+  /// fetch, which are none if the read is complete or waits for the claims of others. With
+  /// `ignores_other_claims` it never waits.
+  const BlockMask& claim_missing_blocks(bool ignores_other_claims = false);
+  /// `blocks` has the content of the blocks to fetch. Its other blocks are ignored.
   void add_fetched_blocks(const ChunkFragment& blocks);
-  /// Returns false if the fetch that has failed covered only blocks that the read needs. Otherwise
-  /// the following claims cover no others.
-  bool narrow_claims();
 
+  [[nodiscard]] BlockRange get_range() const { return range_; }
   [[nodiscard]] ChunkIndex get_chunk_index() const { return chunk_index_; }
   [[nodiscard]] bool is_complete() const { return missing_count_ == 0; }
   /// Has one extent of data for the whole range, or none if no block has data.
@@ -46,11 +45,10 @@ class CachedRead {
   BlockRange range_;
   Buffer output_;
   bool has_data_ = false;
-  bool is_narrowed_ = false;
   std::uint32_t missing_count_;
-  std::uint32_t claimed_count_ = 0;
-  BlockRange claimed_range_;
   BlockMask present_;
+  BlockMask fetching_;
+  /// A subset of `fetching_`.
   BlockMask claimed_;
 };
 

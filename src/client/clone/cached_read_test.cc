@@ -29,32 +29,44 @@ TEST(CachedReadTest, OverlappingReadsFetchEachBlockOnce) {
   OriginCache cache(1 << 20);
   CachedRead first(cache, kOrigin, 7, {0, 3}, make_blocks({0, 1}, 'c'));
   CachedRead second(cache, kOrigin, 7, {1, 3}, {});
-  EXPECT_EQ(first.claim_missing_blocks(), (BlockRange{1, 2}));
-  EXPECT_EQ(second.claim_missing_blocks(), (BlockRange{3, 1}));
+  EXPECT_EQ(first.claim_missing_blocks(), to_block_mask({1, 2}));
+  EXPECT_EQ(second.claim_missing_blocks(), to_block_mask({3, 1}));
   second.add_fetched_blocks(make_blocks({3, 1}, 'p'));
-  EXPECT_EQ(second.claim_missing_blocks().block_count, 0);
+  EXPECT_TRUE(second.claim_missing_blocks().none());
   EXPECT_FALSE(second.is_complete());
 
   first.add_fetched_blocks(make_blocks({1, 1}, 'o'));
   EXPECT_EQ(describe_blocks(first.take_result()), "co.");
-  EXPECT_EQ(second.claim_missing_blocks().block_count, 0);
+  EXPECT_TRUE(second.claim_missing_blocks().none());
   EXPECT_EQ(describe_blocks(second.take_result()), "o.p");
 }
 
 TEST(CachedReadTest, DestructionReleasesClaims) {
   OriginCache cache(1 << 20);
   for (int repetition = 0; repetition < 2; ++repetition) {
-    EXPECT_EQ(CachedRead(cache, kOrigin, 0, {0, 2}, {}).claim_missing_blocks(), (BlockRange{0, 2}));
+    EXPECT_EQ(CachedRead(cache, kOrigin, 0, {0, 2}, {}).claim_missing_blocks(),
+              to_block_mask({0, 2}));
   }
 }
 
-TEST(CachedReadTest, FailedFetchIsRepeatedWithoutOverwrittenBlocks) {
+TEST(CachedReadTest, DoesNotFetchOverwrittenBlocks) {
   OriginCache cache(1 << 20);
   CachedRead read(cache, kOrigin, 0, {0, 3}, make_blocks({1, 1}, 'c'));
-  EXPECT_EQ(read.claim_missing_blocks(), (BlockRange{0, 3}));
-  EXPECT_TRUE(read.narrow_claims());
-  EXPECT_EQ(read.claim_missing_blocks(), (BlockRange{0, 1}));
-  EXPECT_FALSE(read.narrow_claims());
+  EXPECT_EQ(read.claim_missing_blocks(), BlockMask(0b101));
+  read.add_fetched_blocks(make_blocks({0, 3}, 'o'));
+  EXPECT_EQ(describe_blocks(read.take_result()), "oco");
+}
+
+TEST(CachedReadTest, ReadThatIgnoresAClaimLeavesItToItsHolder) {
+  OriginCache cache(1 << 20);
+  CachedRead holder(cache, kOrigin, 0, {0, 2}, {});
+  EXPECT_EQ(holder.claim_missing_blocks(), BlockMask(0b011));
+  CachedRead other(cache, kOrigin, 0, {1, 2}, {});
+  EXPECT_EQ(other.claim_missing_blocks(/*ignores_other_claims=*/true), BlockMask(0b110));
+  other.add_fetched_blocks(make_blocks({1, 2}, 'o'));
+  EXPECT_EQ(describe_blocks(other.take_result()), "oo");
+  holder.add_fetched_blocks(make_blocks({0, 2}, 'o'));
+  EXPECT_EQ(describe_blocks(holder.take_result()), "oo");
 }
 
 TEST(OriginCacheTest, ScanDoesNotEvictFrequentlyReadBlock) {

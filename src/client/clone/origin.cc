@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "base/block_table.h"
+#include "base/concurrent.h"
 #include "base/mutation.h"
 #include "protocol/messages/layer_codec.h"
 
 namespace kobalt {
 namespace {
+
+constexpr Duration kMinStallTimeout = std::chrono::seconds(1);
 
 OriginKey get_origin_key(const proto::Origin& snapshot) {
   return {snapshot.volume_id(), get_top_layer(snapshot.layers())};
@@ -27,6 +30,21 @@ bool covers_range(const ChunkFragment& fragment, BlockRange range) {
     block_count += extent.range.block_count;
   }
   return block_count == range.block_count;
+}
+
+/// Returns the maximal ranges of consecutive `blocks` within `range`.
+std::vector<BlockRange> list_block_ranges(const BlockMask& blocks, BlockRange range) {
+  std::vector<BlockRange> ranges;
+  for (std::uint32_t block = range.first_block; block < range.get_end_block(); ++block) {
+    if (!blocks[block]) {
+      continue;
+    }
+    if (ranges.empty() || ranges.back().get_end_block() != block) {
+      ranges.push_back({static_cast<BlockIndex>(block), 0});
+    }
+    ++ranges.back().block_count;
+  }
+  return ranges;
 }
 
 ChunkFragment overlay_fragments(BlockRange range, ChunkFragment lower, const ChunkFragment& upper) {
@@ -73,8 +91,8 @@ void Origin::remove_reader() {
 void Origin::fill_absent_blocks(const ChunkRead& request, ChunkFragment own_blocks,
                                 Callback<ChunkFragment> callback) {
   if (request.content == ReadContent::kVersionsOnly || covers_range(own_blocks, request.range)) {
-    read_beneath({request.chunk_index, request.range, request.content}, std::move(own_blocks),
-                 std::move(callback));
+    read_beneath({request.chunk_index, request.range, request.content},
+                 to_block_mask(request.range), std::move(own_blocks), std::move(callback));
     return;
   }
   continue_read(
@@ -82,53 +100,120 @@ void Origin::fill_absent_blocks(const ChunkRead& request, ChunkFragment own_bloc
       request.reader_id, snapshot_.get_loop().get_time(), std::move(callback));
 }
 
-void Origin::read_beneath(const ChunkRead& request, ChunkFragment upper,
+void Origin::read_beneath(const ChunkRead& request, BlockMask needed, ChunkFragment upper,
                           Callback<ChunkFragment> callback) {
-  if (covers_range(upper, request.range)) {
+  for (const BlockExtent& extent : upper.extents) {
+    needed &= ~to_block_mask(extent.range);
+  }
+  if (needed.none()) {
     callback(std::move(upper));
     return;
   }
   if (upper.extents.empty() && !parent_) {
+    read_needed_blocks(request, needed, std::move(callback));
+    return;
+  }
+  read_needed_blocks(request, needed,
+                     [this, request, needed, upper = std::move(upper),
+                      callback = std::move(callback)](Result<ChunkFragment> blocks) mutable {
+                       if (blocks) {
+                         blocks = overlay_fragments(request.range, std::move(*blocks), upper);
+                       }
+                       blocks&& parent_ ? parent_->read_beneath(request, needed, std::move(*blocks),
+                                                                std::move(callback))
+                                        : callback(std::move(blocks));
+                     });
+}
+
+void Origin::read_needed_blocks(ChunkRead request, const BlockMask& needed,
+                                Callback<ChunkFragment> callback) {
+  std::vector<BlockRange> ranges = list_block_ranges(needed, request.range);
+  const BlockIndex first_block = ranges.front().first_block;
+  request.range = {first_block,
+                   static_cast<BlockIndex>(ranges.back().get_end_block() - first_block)};
+  if (ranges.size() == 1) {
     snapshot_.get_driver().read_blocks(request, std::move(callback));
     return;
   }
+  // One request across the gaps is cheaper than one per range, but a block in a gap may be damaged,
+  // or have its only good copy on an absent server.
+  ChunkRead spanning_request = request;
+  spanning_request.reader_id = generate_reader_id();
+  auto timer = std::make_unique<Timer>(snapshot_.get_loop());
+  timer->start(get_stall_timeout(), [this, reader_id = spanning_request.reader_id] {
+    snapshot_.get_driver().cancel_reads(reader_id);
+  });
   snapshot_.get_driver().read_blocks(
-      request, [this, request, upper = std::move(upper),
-                callback = std::move(callback)](Result<ChunkFragment> blocks) mutable {
-        if (blocks) {
-          blocks = overlay_fragments(request.range, std::move(*blocks), upper);
+      spanning_request, [this, request, ranges = std::move(ranges), timer = std::move(timer),
+                         poll = polling_reads_.insert(polling_reads_.end(), {request.reader_id}),
+                         callback = std::move(callback)](Result<ChunkFragment> blocks) mutable {
+        const bool is_cancelled = poll->is_cancelled;
+        polling_reads_.erase(poll);
+        timer->cancel();
+        if (is_cancelled) {
+          callback(make_cancellation_error());
+        } else if (blocks) {
+          callback(std::move(blocks));
+        } else {
+          read_ranges(request, ranges, std::move(callback));
         }
-        blocks&& parent_ ? parent_->read_beneath(request, std::move(*blocks), std::move(callback))
-                         : callback(std::move(blocks));
       });
+}
+
+void Origin::read_ranges(const ChunkRead& request, const std::vector<BlockRange>& ranges,
+                         Callback<ChunkFragment> callback) {
+  const auto read_range = [&](std::size_t index, Callback<ChunkFragment> range_callback) {
+    ChunkRead range_request = request;
+    range_request.range = ranges[index];
+    snapshot_.get_driver().read_blocks(range_request, std::move(range_callback));
+  };
+  collect_concurrently<ChunkFragment>(
+      ranges.size(), read_range,
+      [range = request.range,
+       callback = std::move(callback)](const Result<std::vector<ChunkFragment>>& result) mutable {
+        callback(result.map([&](const std::vector<ChunkFragment>& fragments) {
+          BlockTable table(range);
+          for (const ChunkFragment& fragment : fragments) {
+            table.add_fragment(fragment);
+          }
+          return table.build_fragment();
+        }));
+      });
+}
+
+Duration Origin::get_stall_timeout() {
+  return std::max(kMinStallTimeout,
+                  kOverdueMultiplier * snapshot_.get_chunks().load.large_read_delay.get_delay());
 }
 
 void Origin::continue_read(std::unique_ptr<CachedRead> read, ReaderId reader_id,
                            TimePoint start_time, Callback<ChunkFragment> callback) {
-  const ChunkRead fetch{.chunk_index = read->get_chunk_index(),
-                        .range = read->claim_missing_blocks(),
-                        .reader_id = reader_id};
+  EventLoop& loop = snapshot_.get_loop();
+  // The holder of a claim may be waiting for a block that this read does not need.
+  const BlockMask needed =
+      read->claim_missing_blocks(loop.get_time() - start_time >= get_stall_timeout());
   if (read->is_complete()) {
     callback(read->take_result());
     return;
   }
+  const ChunkRead fetch{
+      .chunk_index = read->get_chunk_index(), .range = read->get_range(), .reader_id = reader_id};
   auto handle_blocks = lifetime_.guard(
       [this, reader_id, start_time, read = std::move(read),
        callback = std::move(callback)](const Result<ChunkFragment>& blocks) mutable {
-        if (blocks) {
-          read->add_fetched_blocks(*blocks);
-        } else if (!read->narrow_claims()) {
+        if (!blocks) {
+          read.reset();
           callback(forward_error(blocks));
           return;
         }
+        read->add_fetched_blocks(*blocks);
         continue_read(std::move(read), reader_id, start_time, std::move(callback));
       });
-  if (fetch.range.block_count > 0) {
-    read_blocks(fetch, std::move(handle_blocks));
+  if (needed.any()) {
+    read_beneath(fetch, needed, {}, std::move(handle_blocks));
     return;
   }
   // The claims may be another thread's, so the read polls for their blocks.
-  EventLoop& loop = snapshot_.get_loop();
   loop.start_timer(
       get_retry_delay(loop.get_time() - start_time),
       lifetime_.guard([this, poll = polling_reads_.insert(polling_reads_.end(), {reader_id}),

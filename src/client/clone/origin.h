@@ -30,7 +30,7 @@ class Origin {
                           Callback<ChunkFragment> callback);
   /// Bypasses the cache, and returns each block's own version.
   void read_blocks(const ChunkRead& request, Callback<ChunkFragment> callback) {
-    read_beneath(request, {}, std::move(callback));
+    read_beneath(request, to_block_mask(request.range), {}, std::move(callback));
   }
   void cancel_reads(ReaderId reader_id);
   /// Adds the chunks of `range` in which the origin may have blocks to the ascending `listed`.
@@ -38,15 +38,25 @@ class Origin {
                    Callback<std::vector<ChunkIndex>> callback);
 
  private:
-  /// A read that waits for the blocks that another read is fetching.
+  /// A read that notices its cancellation only when its timer expires or its request ends.
   struct PollingRead {
     ReaderId reader_id = ReaderId::kNone;
     bool is_cancelled = false;
   };
 
   void remove_reader();
-  void read_beneath(const ChunkRead& request, ChunkFragment upper,
+  /// Adds to `upper` the `needed` blocks that it lacks. Other blocks of the result that `upper`
+  /// lacks may be missing or outdated.
+  void read_beneath(const ChunkRead& request, BlockMask needed, ChunkFragment upper,
                     Callback<ChunkFragment> callback);
+  /// Reads at least the `needed` blocks of this snapshot, without its parent. Neither fails nor
+  /// waits longer than get_stall_timeout because of any other block.
+  void read_needed_blocks(ChunkRead request, const BlockMask& needed,
+                          Callback<ChunkFragment> callback);
+  void read_ranges(const ChunkRead& request, const std::vector<BlockRange>& ranges,
+                   Callback<ChunkFragment> callback);
+  /// Returns how long a read waits for a request that also covers blocks that it does not need.
+  [[nodiscard]] Duration get_stall_timeout();
   void continue_read(std::unique_ptr<CachedRead> read, ReaderId reader_id, TimePoint start_time,
                      Callback<ChunkFragment> callback);
 

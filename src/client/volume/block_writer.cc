@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 
 #include "base/block_table.h"
 #include "base/concurrent.h"
@@ -81,6 +82,10 @@ void BlockWriter::write_if_absent(ChunkIndex chunk_index, BlockRange range, Chun
   const ByteRange bytes{std::uint64_t{chunk_index} * kChunkBytes + range.first_block * kBlockBytes,
                         range.block_count * kBlockBytes};
   if (Lock* lock = find_lock(bytes)) {
+    if (const std::vector<BlockRange> parts = split_at_locks(bytes); parts.size() > 1) {
+      write_parts_if_absent(chunk_index, parts, blocks, std::move(callback));
+      return;
+    }
     lock->waiters.emplace_back(
         [=, this, blocks = std::move(blocks), callback = std::move(callback)]() mutable {
           write_if_absent(chunk_index, range, std::move(blocks), std::move(callback));
@@ -108,6 +113,43 @@ void BlockWriter::write_if_absent(ChunkIndex chunk_index, BlockRange range, Chun
                            [own, finish = std::move(finish)](const Result<void>& result) mutable {
                              finish(result.and_then([&] { return own; }));
                            });
+      });
+}
+
+std::vector<BlockRange> BlockWriter::split_at_locks(ByteRange blocks) const {
+  std::vector<BlockRange> parts;
+  while (blocks.size_bytes > 0) {
+    std::uint64_t end_bytes = blocks.get_end();
+    const auto next = locks_.upper_bound(blocks.offset_bytes);
+    if (next != locks_.begin() && has_overlap(std::prev(next)->second.blocks, blocks)) {
+      end_bytes = std::min(end_bytes, std::prev(next)->second.blocks.get_end());
+    } else if (next != locks_.end()) {
+      end_bytes = std::min(end_bytes, next->first);
+    }
+    const ByteRange part{blocks.offset_bytes, end_bytes - blocks.offset_bytes};
+    parts.push_back(part.get_blocks());
+    blocks.remove_prefix(part);
+  }
+  return parts;
+}
+
+void BlockWriter::write_parts_if_absent(ChunkIndex chunk_index,
+                                        const std::vector<BlockRange>& parts,
+                                        const ChunkFragment& blocks,
+                                        Callback<ChunkFragment> callback) {
+  const auto write_part = [&](std::size_t index, Callback<ChunkFragment> part_callback) {
+    write_if_absent(chunk_index, parts[index], blocks, std::move(part_callback));
+  };
+  collect_concurrently<ChunkFragment>(
+      parts.size(), write_part,
+      [callback = std::move(callback)](const Result<std::vector<ChunkFragment>>& result) mutable {
+        callback(result.map([](const std::vector<ChunkFragment>& part_versions) {
+          ChunkFragment versions;
+          for (const ChunkFragment& part : part_versions) {
+            std::ranges::copy(part.extents, std::back_inserter(versions.extents));
+          }
+          return versions;
+        }));
       });
 }
 

@@ -16,6 +16,10 @@ namespace kobalt {
 ///
 /// All writes to a locked block that arrive during one read or write of it share the next write. So
 /// none takes more than three round trips, however many others contend for its blocks.
+///
+/// An operation on several blocks is split at the locks that it meets, because an instant without
+/// any lock in its range may never come. Reserving the range instead would let one stalled block
+/// stall the writes to all others.
 class BlockWriter {
  public:
   explicit BlockWriter(CloneOverlay& blocks) : blocks_(blocks) {}
@@ -47,6 +51,10 @@ class BlockWriter {
   /// Returns a lock on one of `blocks`, or null.
   Lock* find_lock(ByteRange blocks);
   void release_lock(ByteRange blocks);
+  /// Returns ascending parts of `blocks`, each of which is either free or within one lock.
+  [[nodiscard]] std::vector<BlockRange> split_at_locks(ByteRange blocks) const;
+  void write_parts_if_absent(ChunkIndex chunk_index, const std::vector<BlockRange>& parts,
+                             const ChunkFragment& blocks, Callback<ChunkFragment> callback);
   void write_data_extents(ChunkIndex chunk_index, const ChunkFragment& blocks,
                           Callback<void> callback);
   /// Writes `block` of `piece` separately from the blocks before and after it.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <memory>
 
 #include "base/block_table.h"
 
@@ -13,6 +14,10 @@ constexpr std::size_t kMaxRunningChunks = 4;
 /// The guest's writes to a piece wait while it is copied.
 constexpr BlockIndex kPieceBlocks = 64;
 constexpr Duration kRetryDelay = std::chrono::seconds(5);
+/// After this time, a read of the origin is repeated block by block, without the clone's own. It
+/// doubles with each consecutive timeout, so that a slow origin is still copied.
+constexpr Duration kOriginReadTimeout = std::chrono::seconds(4);
+constexpr int kMaxTimeoutDoublingCount = 4;
 
 /// Returns whether `own` has a version of each block in `piece` for which `origin` has data.
 bool has_data_blocks_of(const ChunkFragment& own, const ChunkFragment& origin, BlockRange piece) {
@@ -165,9 +170,19 @@ void Flattener::copy_last_piece(ChunkIndex chunk_index, std::vector<BlockRange> 
   }
   const BlockRange piece = pieces.back();
   pieces.pop_back();
+  const ReaderId reader_id = generate_reader_id();
+  auto timer = std::make_unique<Timer>(blocks_.get_attachment().get_loop());
+  timer->start(
+      kOriginReadTimeout * (1 << timeout_doubling_count_),
+      lifetime_.guard([this, reader_id] { blocks_.get_origin().cancel_reads(reader_id); }));
   blocks_.get_origin().read_blocks(
-      {chunk_index, piece}, lifetime_.guard([this, chunk_index, piece, pieces = std::move(pieces)](
-                                                Result<ChunkFragment> blocks) mutable {
+      {.chunk_index = chunk_index, .range = piece, .reader_id = reader_id},
+      lifetime_.guard([this, chunk_index, piece, pieces = std::move(pieces),
+                       timer = std::move(timer)](Result<ChunkFragment> blocks) mutable {
+        const bool has_timed_out = !timer->is_pending();
+        timer->cancel();
+        timeout_doubling_count_ =
+            has_timed_out ? std::min(timeout_doubling_count_ + 1, kMaxTimeoutDoublingCount) : 0;
         if (blocks) {
           writer_.write_if_absent(chunk_index, piece, std::move(*blocks),
                                   [this, chunk_index, pieces = std::move(pieces)](
@@ -175,7 +190,7 @@ void Flattener::copy_last_piece(ChunkIndex chunk_index, std::vector<BlockRange> 
                                     result ? copy_pieces(chunk_index, std::move(pieces))
                                            : finish_chunk(chunk_index, forward_error(result));
                                   });
-        } else if (blocks.error().code == ErrorCode::kCorrupted) {
+        } else if (has_timed_out || blocks.error().code == ErrorCode::kCorrupted) {
           copy_absent_blocks(chunk_index, piece, std::move(pieces), blocks.error());
         } else {
           finish_chunk(chunk_index, forward_error(blocks));
@@ -189,7 +204,7 @@ void Flattener::copy_absent_blocks(ChunkIndex chunk_index, BlockRange piece,
       {chunk_index, piece, ReadContent::kVersionsOnly},
       lifetime_.guard([this, chunk_index, piece, pieces = std::move(pieces),
                        error](const Result<ChunkFragment>& own) mutable {
-        if (!own || own->extents.empty()) {
+        if (!own || (own->extents.empty() && error.code == ErrorCode::kCorrupted)) {
           finish_chunk(chunk_index, tl::unexpected(own ? error : own.error()));
           return;
         }

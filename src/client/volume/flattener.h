@@ -45,8 +45,8 @@ class Flattener {
                           ChunkFragment origin_versions);
   void copy_pieces(ChunkIndex chunk_index, std::vector<BlockRange> pieces);
   void copy_last_piece(ChunkIndex chunk_index, std::vector<BlockRange> pieces);
-  /// Continues after the origin's `piece` failed with `error`, without the blocks that the clone
-  /// has overwritten, among which may be the damaged one.
+  /// Continues after the origin's `piece` failed or timed out with `error`, without the blocks that
+  /// the clone has overwritten, among which may be the damaged one.
   void copy_absent_blocks(ChunkIndex chunk_index, BlockRange piece, std::vector<BlockRange> pieces,
                           const Error& error);
   void finish_chunk(ChunkIndex chunk_index, const Result<void>& result);
@@ -63,6 +63,7 @@ class Flattener {
   /// The map's epoch when the present verification began. Empty during the first pass.
   std::optional<Epoch> verification_epoch_;
   std::size_t running_count_ = 0;
+  int timeout_doubling_count_ = 0;
   bool is_stopped_ = false;
   bool is_limited_ = false;
   proto::FlattenFailure failure_ = proto::FLATTEN_NO_FAILURE;
