@@ -46,7 +46,7 @@ class GatewayReports {
     void start_management(ClusterRuntime& runtime) {
       link_.emplace(
           runtime.get_loop(), monitors_, options_, [](auto&&... /*command*/) {},
-          [](std::uint64_t /*digest*/) {});
+          [](std::uint64_t /*digest*/) {}, [](proto::GatewayReport& /*report*/) {});
       agent_.emplace(runtime, "gateway " + options_.identity.name());
     }
 
