@@ -2,7 +2,8 @@
  * with its last commit, and a move may replace A or B with D. B may lose its copy. No operator gives
  * up a member. */
 mtype = { none, restart_skips, mark_is_volatile, offline_counts_as_lost, move_counts_dropped_write,
-          later_holder_verifies, lost_copy_ends_wait, refill_from_waiting_copy };
+          later_holder_verifies, lost_copy_ends_wait, refill_from_waiting_copy,
+          move_skips_replica };
 
 #define A 0
 #define B 1
@@ -29,7 +30,8 @@ byte leaving_server = D;
 
 inline forget_answers() { has_answered[B] = false; has_answered[C] = false; has_answered[D] = false }
 inline choose_server(server) { if :: server = A :: server = B :: server = C :: server = D fi }
-#define is_settled(server) (has_answered[server] || !is_member(server) || \
+#define is_settled(server) (has_answered[server] || !is_replica(server) || \
+    (DEFECT == move_skips_replica && server == leaving_server) || \
     (DEFECT == lost_copy_ends_wait && is_lost[server]) || \
     (DEFECT == offline_counts_as_lost && is_offline[server] && !is_down[server]))
 #define can_refill_from(server) (!is_member(server) || (is_reachable(server) && \

@@ -66,8 +66,8 @@ void IncarnationResumer::start_resumption() {
   const DiskList disks = select_resumable_disks();
   if (disks.empty()) {
     schedule_resumption(kRetryDelay);
-  } else if (saved_->is_stop_sent) {
-    retract_stop();
+  } else if (saved_->is_stop_sent && disks != retracted_disks_) {
+    retract_stop(disks);
   } else {
     run_concurrently(
         disks.size(),
@@ -82,14 +82,17 @@ void IncarnationResumer::start_resumption() {
 }
 
 // After a recorded stop, a disk that returned to its state of that time would pass for current.
-void IncarnationResumer::retract_stop() {
+void IncarnationResumer::retract_stop(const DiskList& disks) {
   proto::StopServerRequest request;
   request.set_server_id(options_.server_id);
   request.set_incarnation(saved_->registration.incarnation());
   request.set_is_retraction(true);
+  for (const Disk* disk : disks) {
+    request.add_disks()->set_disk_id(disk->get_disk_id());
+  }
   monitors_.call_method(kStopServer, request, kRetractionTimeout,
-                        attempt_->guard([this](const Result<proto::Empty>& reply) {
-                          saved_->is_stop_sent = !reply;
+                        attempt_->guard([this, disks](const Result<proto::Empty>& reply) {
+                          retracted_disks_ = reply ? disks : DiskList();
                           schedule_resumption(reply ? Duration() : kRetryDelay);
                         }));
 }

@@ -33,7 +33,7 @@ class IncarnationResumer {
   [[nodiscard]] const std::optional<SavedView>& get_saved_view();
   [[nodiscard]] DiskList select_resumable_disks() const;
   void start_resumption();
-  void retract_stop();
+  void retract_stop(const DiskList& disks);
   void finish_resumption();
   [[nodiscard]] Result<void> restore_view();
 
@@ -45,6 +45,8 @@ class IncarnationResumer {
   Handler handler_;
   bool has_loaded_view_ = false;
   std::optional<SavedView> saved_;
+  /// The disks for which the monitors have retracted the stop.
+  DiskList retracted_disks_;
   Timer timer_;
   /// Resetting it discards the running step.
   std::optional<Lifetime> attempt_{std::in_place};

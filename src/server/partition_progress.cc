@@ -32,6 +32,22 @@ bool satisfies_recovery(RecoveryState recovery, MergeOutcome outcome) {
          (may_skip && outcome == MergeOutcome::kSourceUnusable);
 }
 
+bool is_dispensable_member(const PartitionRow& row, ServerId member_id) {
+  // A pinned move may have committed, and a salvage merges copies of other rows.
+  return row.is_moving() && row.is_serving() && !row.is_pinned && row.replicas.size() > 1 &&
+         !is_mutated("r10_await_target_write") &&
+         (!row.replicas.contains(member_id) || is_mutated("r10_move_skips_replica"));
+}
+
+bool satisfies_recovery(RecoveryState recovery, MergeOutcome outcome, bool is_dispensable) {
+  const bool may_skip = is_dispensable && recovery == RecoveryState::kUnverified;
+  return satisfies_recovery(may_skip ? RecoveryState::kDiskPassed : recovery, outcome);
+}
+
+bool PartitionProgress::is_satisfied(std::size_t member_index, MergeOutcome outcome) const {
+  return satisfies_recovery(recovery_, outcome, (dispensable_ & get_bit(member_index)) != 0);
+}
+
 MemberList PartitionProgress::select_sources(const PartitionRow& previous_row,
                                              const PartitionRow& row) const {
   const MemberList previous_members = previous_row.get_members();
@@ -56,7 +72,11 @@ void PartitionProgress::set_row(const PartitionRow& row, ServerId own_id) {
   self_ = get_bit(std::ranges::find(members, own_id) - members.begin());
   replicas_ = get_bit(row.replicas.size()) - 1;
   awaited_ = (get_bit(members.size()) - 1) & ~self_;
-  requested_ = running_ = merged_voters_ = 0;
+  dispensable_ = 0;
+  for (std::size_t index = 0; row.is_moving() && index < members.size(); ++index) {
+    dispensable_ |= is_dispensable_member(row, members[index]) ? get_bit(index) : 0;
+  }
+  requested_ = running_ = partially_merged_ = merged_voters_ = 0;
   update_state();
 }
 
@@ -79,7 +99,7 @@ bool PartitionProgress::start_merge(std::size_t member_index) {
 bool PartitionProgress::finish_merge(std::size_t member_index, MergeOutcome outcome) {
   const MemberMask member = get_bit(member_index);
   running_ &= ~member;
-  if (satisfies_recovery(recovery_, outcome)) {
+  if (is_satisfied(member_index, outcome)) {
     awaited_ &= ~member;
   }
   if (outcome == MergeOutcome::kMergedFromVoter ||
@@ -93,8 +113,14 @@ bool PartitionProgress::finish_merge(std::size_t member_index, MergeOutcome outc
   return (requested_ & member) != 0;
 }
 
+void PartitionProgress::record_partial_merge(std::size_t member_index, MergeOutcome outcome) {
+  if (recovery_ == RecoveryState::kUnverified && satisfies_recovery(recovery_, outcome)) {
+    partially_merged_ |= get_bit(member_index);
+  }
+}
+
 void PartitionProgress::skip_member(std::size_t member_index, MergeOutcome outcome) {
-  if (satisfies_recovery(recovery_, outcome)) {
+  if (is_satisfied(member_index, outcome)) {
     awaited_ &= ~get_bit(member_index);
     update_state();
   }
@@ -114,6 +140,8 @@ void PartitionProgress::update_state() {
   if (awaited_ == 0) {
     recovery_ = RecoveryState::kNone;
   }
+  is_partially_recovered_ = recovery_ != RecoveryState::kNone &&
+                            (is_partially_recovered_ || (awaited_ & ~partially_merged_) == 0);
   // A member with an outstanding merge was last merged before the server may have missed a write.
   const MemberMask recent_voters = merged_voters_ & ~(requested_ | running_);
   is_complete_ |= recovery_ == RecoveryState::kNone && is_replica_majority(self_ | recent_voters);

@@ -43,6 +43,13 @@ enum class MergeOutcome : std::uint8_t {
 /// Returns whether `outcome` settles what a recovering replica needs from one member (rule R10).
 bool satisfies_recovery(RecoveryState recovery, MergeOutcome outcome);
 
+/// Returns whether a copy of `row` can do without `member_id` although it may lack an acknowledged
+/// write, because the member is only a target and another replica has every such write (rule R5).
+bool is_dispensable_member(const PartitionRow& row, ServerId member_id);
+
+/// Like satisfies_recovery, for a member of which is_dispensable_member is `is_dispensable`.
+bool satisfies_recovery(RecoveryState recovery, MergeOutcome outcome, bool is_dispensable);
+
 /// What one server has merged of one partition from the other members of the present row, and what
 /// follows from that under rules R9 and R10. Free of I/O. A member is identified by its index in
 /// PartitionRow::get_members.
@@ -61,6 +68,8 @@ class PartitionProgress {
 
   /// Records that the server may have missed a write. Merges must be requested afterwards.
   void mark_incomplete() { is_complete_ = false; }
+  /// Records that an unverified copy has lost no write. It still recovers as after a crash.
+  void mark_verified() { recovery_ = RecoveryState::kDiskPassed; }
   /// Records whether a chunk has an unknown block or a lost slot.
   void set_damaged(bool is_damaged) { is_damaged_ = is_damaged; }
   /// Records whether a repair has left a chunk with dropped writes, for the status.
@@ -73,10 +82,15 @@ class PartitionProgress {
   [[nodiscard]] bool start_merge(std::size_t member_index);
   /// Returns whether the caller must queue another merge.
   [[nodiscard]] bool finish_merge(std::size_t member_index, MergeOutcome outcome);
+  /// Records that a merge has had `outcome` for all but some damaged chunks. It precedes
+  /// finish_merge.
+  void record_partial_merge(std::size_t member_index, MergeOutcome outcome);
   /// Records the `outcome` of an unreachable member, without affecting the merges from it.
   void skip_member(std::size_t member_index, MergeOutcome outcome);
 
   [[nodiscard]] RecoveryState get_recovery() const { return recovery_; }
+  /// Whether an unverified copy lacks nothing but the damaged chunks of its partial merges.
+  [[nodiscard]] bool is_partially_recovered() const { return is_partially_recovered_; }
   /// Whether the server has merged what a majority of `replicas` held in this row (rule R9). The
   /// own copy is part of no such majority if it `has_dropped_writes`.
   [[nodiscard]] bool is_synchronized(bool has_dropped_writes = false) const;
@@ -88,6 +102,7 @@ class PartitionProgress {
  private:
   using MemberMask = std::uint8_t;
 
+  [[nodiscard]] bool is_satisfied(std::size_t member_index, MergeOutcome outcome) const;
   [[nodiscard]] bool is_replica_majority(MemberMask members) const;
   void update_state();
   void check_invariants() const;
@@ -96,12 +111,15 @@ class PartitionProgress {
   bool is_complete_ = false;
   bool is_damaged_ = false;
   bool has_dropped_writes_ = false;
+  bool is_partially_recovered_ = false;
   MemberMask self_ = 0;
   MemberMask replicas_ = 0;
+  MemberMask dispensable_ = 0;
   MemberMask requested_ = 0;
   MemberMask running_ = 0;
   /// The members that recovery still waits for.
   MemberMask awaited_ = 0;
+  MemberMask partially_merged_ = 0;
   MemberMask merged_voters_ = 0;
 };
 

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 
 #include "base/mutation.h"
 #include "server/disk/partition_bitmap.h"
+#include "server/disk/unverified_marks.h"
 
 namespace kobalt {
 namespace {
@@ -134,6 +136,7 @@ void PartitionTable::reset_progress(PartitionId partition_id, RecoveryState reco
   recovering_count_ -= is_member_[partition_id] && is_recovering(progress_[partition_id]) ? 1 : 0;
   is_member_[partition_id] = true;
   ++copy_revisions_[partition_id];
+  unmerged_chunks_.erase(partition_id);
   const Disk* disk = assignment_.find_disk(partition_id);
   const bool is_failed =
       disk == nullptr || !disk->is_serving() || assignment_.is_failed(partition_id);
@@ -174,11 +177,35 @@ RowChange PartitionTable::follow_row(PartitionId partition_id) {
   return change;
 }
 
+void PartitionTable::verify_copies(std::uint64_t required_revision) {
+  for (const PartitionId partition_id : partitions_) {
+    if (const RecoveryState recovery = get_recovery(partition_id);
+        (recovery == RecoveryState::kUnverified || recovery == RecoveryState::kTrusted) &&
+        get_settled_revision(get_disk(partition_id).get_record(), partition_id) >=
+            required_revision) {
+      update_progress(partition_id, std::mem_fn(&PartitionProgress::mark_verified));
+    }
+  }
+}
+
 void PartitionTable::mark_chunk_recovered(const ChunkKey& key) {
   if (recovered_chunks_.size() == kMaxRecoveredChunks) {
     recovered_chunks_.clear();
   }
   recovered_chunks_.insert(key);
+}
+
+void PartitionTable::add_unmerged_chunks(PartitionId partition_id, std::span<const ChunkKey> keys) {
+  if (const PartitionProgress& progress = progress_[partition_id];
+      progress.get_recovery() == RecoveryState::kUnverified && !progress.is_partially_recovered()) {
+    unmerged_chunks_[partition_id].insert(keys.begin(), keys.end());
+  }
+}
+
+bool PartitionTable::is_chunk_recovered(PartitionId partition_id, const ChunkKey& key) const {
+  return recovered_chunks_.contains(key) || (progress_[partition_id].is_partially_recovered() &&
+                                             (!unmerged_chunks_.at(partition_id).contains(key) ||
+                                              is_mutated("r10_unmerged_chunk_votes")));
 }
 
 bool PartitionTable::has_dropped_writes(PartitionId partition_id) const {
@@ -255,13 +282,17 @@ void PartitionTable::account_change(PartitionId partition_id, const PartitionPro
         assignment_.is_writable(partition_id)) {
       assignment_.clear_failure(partition_id);
     }
+    ++change_count_;
+  }
+  if (is_recovering(previous) && !is_recovering(current)) {
+    unmerged_chunks_.erase(partition_id);
     if (--recovering_count_ == 0) {
       spdlog::info("finished recovery; every partition counts in quorums");
       recovered_chunks_ = {};
     }
-    ++change_count_;
   }
   if (current.is_complete() != previous.is_complete() ||
+      current.is_partially_recovered() != previous.is_partially_recovered() ||
       current.has_dropped_writes() != previous.has_dropped_writes() ||
       current.is_synchronized() != previous.is_synchronized()) {
     ++change_count_;

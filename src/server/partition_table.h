@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
@@ -35,6 +36,9 @@ class PartitionTable {
   /// least `recovery`.
   std::vector<RowChange> restart_partitions(std::span<const PartitionId> partition_ids,
                                             RecoveryState recovery);
+  /// Ends the marks of the unverified copies whose settled revision is at least
+  /// `required_revision`.
+  void verify_copies(std::uint64_t required_revision);
   /// Replaces the set of *held* partitions, whose copies are sources for the other members even if
   /// they failed, and do not vote.
   void hold_partitions(std::span<const PartitionId> partition_ids);
@@ -115,7 +119,7 @@ class PartitionTable {
                                                  const ChunkKey& key) const {
     const RecoveryState recovery = get_recovery(partition_id);
     const bool is_recovered = recovery != RecoveryState::kNone && may_vote(partition_id) &&
-                              recovered_chunks_.contains(key);
+                              is_chunk_recovered(partition_id, key);
     if (recovery != RecoveryState::kNone && !is_recovered) {
       return recovery;
     }
@@ -123,6 +127,9 @@ class PartitionTable {
                                                                       : RecoveryState::kNone;
   }
   void mark_chunk_recovered(const ChunkKey& key);
+  /// Records the chunks that a partial merge of an unverified copy has left out. It precedes
+  /// PartitionProgress::record_partial_merge.
+  void add_unmerged_chunks(PartitionId partition_id, std::span<const ChunkKey> keys);
   /// Whether a chunk of the copy has dropped writes. No move may then rely on it (rule R9).
   [[nodiscard]] bool has_dropped_writes(PartitionId partition_id) const;
 
@@ -142,6 +149,7 @@ class PartitionTable {
            !row_store_.is_forked(partition_id) &&
            (view_.get_map().rows[partition_id].is_serving() || is_mutated("salvage_serves_early"));
   }
+  [[nodiscard]] bool is_chunk_recovered(PartitionId partition_id, const ChunkKey& key) const;
   /// Both are sorted. `is_member_` is not yet set for the joined ones of `changed`.
   void update_partition_list(std::span<const PartitionId> changed,
                              std::span<const PartitionId> left);
@@ -167,6 +175,7 @@ class PartitionTable {
   PartitionMap<Move> moving_rows_;
   std::size_t recovering_count_ = 0;
   absl::flat_hash_set<ChunkKey> recovered_chunks_;
+  absl::flat_hash_map<PartitionId, absl::flat_hash_set<ChunkKey>> unmerged_chunks_;
   std::uint64_t change_count_ = 0;
 };
 

@@ -223,6 +223,8 @@ void Registrar::store_pending_incarnation() {
   has_failure |= disks_.add_absent_disks(request_);
   for (Disk* disk : open_disks_) {
     proto::DiskRecord& record = disk->get_record();
+    disk->record_log_end(std::ranges::count(registration.stopped_disk_ids(), disk->get_disk_id()) >
+                         0);
     add_pending_incarnation(record, registration, disk->get_disk_id(), disk->get_index(), nonce_);
     record.mutable_incarnations()->rbegin()->set_position_key(options_.position_key ^ nonce_);
     record.set_has_unassigned_failure(has_failure);

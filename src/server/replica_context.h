@@ -4,6 +4,7 @@
 #include "metrics/io_recorder.h"
 #include "server/cluster_view.h"
 #include "server/disk/position_tag.h"
+#include "server/disk/unverified_marks.h"
 #include "server/holder_reports.h"
 #include "server/partition_table.h"
 #include "server/repair/acknowledged_writes.h"
@@ -37,7 +38,7 @@ struct ReplicaContext {
   std::function<bool()> are_absent_disks_given_up;
   /// Set when the process is about to exit.
   bool is_stopping = false;
-  HolderReports holder_reports{};
+  HolderReports holder_reports{view};
   AcknowledgedWrites acknowledged_writes{};
 
   [[nodiscard]] PartitionId locate_chunk(const ChunkKey& key) const {
@@ -56,8 +57,9 @@ struct ReplicaContext {
     const RecoveryState recovery = partitions.get_recovery(partition_id);
     const bool is_verified =
         (recovery == RecoveryState::kUnverified || recovery == RecoveryState::kTrusted) &&
-        holder_reports.is_volume_verified(partitions.get_disk(partition_id).get_record(),
-                                          volume_id);
+        holder_reports.is_volume_verified(
+            get_settled_revision(partitions.get_disk(partition_id).get_record(), partition_id),
+            volume_id);
     return is_verified ? RecoveryState::kDiskPassed : recovery;
   }
   /// Whether the server may have lost a write to the chunk with the last commits of its disk.

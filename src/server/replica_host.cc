@@ -48,11 +48,13 @@ ReplicaHost::ReplicaHost(const Environment& environment, const RegisteredIncarna
           context_,
           {environment.monitors, environment.uploader, services_.get_scheduler(),
            services_.get_scrubber(), garbage_collector_, disks_, disk_controller_, registrar_},
-          [this](const Error& error) { eviction_handler_(error); }) {
+          [this](const Error& error) { eviction_handler_(error); }),
+      verification_timer_(environment.rpc.loop) {
   assignment_.set_disks(disks_.get_disks(), disks_.has_absent_disk());
   const bool may_vote = registration.was_stopped_cleanly || is_mutated("r10_skip_recovery");
   services_.get_scheduler().handle_row_changes(
       partitions_.follow_map(may_vote ? RecoveryState::kNone : RecoveryState::kDiskPassed));
+  verify_copies();
   garbage_collector_.collect_all_volumes();
   register_control_methods();
   rpc_server_.register_method(kEchoServer, [](const proto::Echo& echo, Responder responder) {
@@ -143,6 +145,14 @@ void ReplicaHost::handle_new_epoch() {
 void ReplicaHost::follow_map() {
   if (!context_.is_stopping) {
     services_.get_scheduler().handle_row_changes(partitions_.follow_map(RecoveryState::kNone));
+  }
+}
+
+// Rule R10: a copy that every volume has verified, by its holder or its end, awaits no member.
+void ReplicaHost::verify_copies() {
+  verification_timer_.start(std::chrono::seconds(1), [this] { verify_copies(); });
+  if (partitions_.has_recovering_partition() && !context_.is_stopping) {
+    partitions_.verify_copies(context_.holder_reports.compute_required_revision(context_.view));
   }
 }
 

@@ -50,6 +50,7 @@ class ReplicaHost {
   void register_control_methods();
   void handle_new_epoch();
   void follow_map();
+  void verify_copies();
   void check_disk_positions(const proto::ReportDiskPositionsRequest& request, const Caller& caller);
 
   EvictionHandler eviction_handler_;
@@ -69,6 +70,7 @@ class ReplicaHost {
   GarbageCollector garbage_collector_;
   DiskController disk_controller_;
   HeartbeatSender heartbeat_sender_;
+  Timer verification_timer_;
 };
 
 }  // namespace kobalt

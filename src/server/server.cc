@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/mutation.h"
 #include "protocol/messages/monitor_methods.h"
 #include "server/server_metrics.h"
 
@@ -85,13 +86,14 @@ void Server::exit_unrecorded(const Error& error) {
   exit_callback_({});
 }
 
-void Server::report_stop(const proto::StopServerRequest& request, bool is_recovering) {
+void Server::report_stop(proto::StopServerRequest request, bool is_recovering) {
   journal_.record_stop();
-  // Its next start must continue the recovery, so this is not recorded as a clean stop.
-  if (is_recovering) {
+  // Its next start must continue the recovery, so only the disks' final positions are recorded.
+  if (is_recovering && !view_.is_enabled(Feature::kStoppedDisks)) {
     exit_timer_.start({}, [this, request] { release_disks(request); });
     return;
   }
+  request.set_is_recovering(is_recovering && !is_mutated("r10_recovering_stop_is_clean"));
   monitors_.call_method(kStopServer, request, kStopTimeout,
                         [this, request](const Result<proto::Empty>& reply) {
                           reply ? release_disks(request) : exit_unrecorded(reply.error());

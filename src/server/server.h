@@ -40,7 +40,7 @@ class Server {
   void start_host(const RegisteredIncarnation& registration);
   void handle_disk_change();
   /// Tells the monitors of the stop, and exits.
-  void report_stop(const proto::StopServerRequest& request, bool is_recovering);
+  void report_stop(proto::StopServerRequest request, bool is_recovering);
   void exit_unrecorded(const Error& error);
   void exit_server(Result<void> result);
   /// Exits, through close_disks if the monitors record a release.

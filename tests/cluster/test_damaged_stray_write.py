@@ -19,12 +19,14 @@ from verified_load import (
 )
 
 
-def damage_stray_write(start_cluster, has_power_cut, trusts_flushes=False, offsets=(0,)):
+def damage_stray_write(
+    start_cluster, has_power_cut, trusts_flushes=False, offsets=(0,), size_bytes=CHUNK_BYTES
+):
     """Returns the cluster and the volume's URI."""
     cluster = start_cluster(servers=3, **SETTINGS)
     if trusts_flushes:
         cluster.config_path.write_text("trust_flushes = true\n" + cluster.config_path.read_text())
-    uri = cluster.create_and_attach_volume(CHUNK_BYTES)
+    uri = cluster.create_and_attach_volume(size_bytes)
     handle = connect_nbd(uri)
     write_range(handle, 0, OLD_BLOCK)
     cluster.wait_until_healthy()
@@ -101,3 +103,24 @@ def test_block_is_usable_once_it_is_overwritten(start_cluster):
     assert read_range(handle, 0, BLOCK_BYTES) == NEW_BLOCK
     cluster.wait_until_healthy()
     assert list_findings(cluster) == []
+
+
+def test_overwrite_of_one_of_two_undecided_writes_in_a_chunk_completes(start_cluster):
+    offsets = (0, 8 * BLOCK_BYTES)
+    cluster, uri = damage_stray_write(start_cluster, has_power_cut=True, offsets=offsets)
+    expected = [("undecided_write", "disk", offset) for offset in offsets]
+    wait_until(lambda: list_findings(cluster) == expected, "both writes are listed as undecided")
+    write_range(wait_for_export(uri), 0, NEW_BLOCK)
+
+
+def test_other_chunks_tolerate_a_failure_beside_an_undecided_write(start_cluster):
+    offsets = range(0, 256 * CHUNK_BYTES, CHUNK_BYTES)
+    cluster, uri = damage_stray_write(start_cluster, has_power_cut=True, size_bytes=offsets.stop)
+    wait_for_undecided_write(cluster)
+    handle = connect_nbd(cluster.create_and_attach_volume(offsets.stop, "other"))
+    cluster.kill_processes("server-3")
+    for offset in offsets:
+        write_range(handle, offset, NEW_BLOCK)
+    handle = wait_for_export(uri)
+    for offset in offsets[1:]:
+        assert read_range(handle, offset, BLOCK_BYTES) == bytes(BLOCK_BYTES)

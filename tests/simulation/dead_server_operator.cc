@@ -7,17 +7,29 @@
 
 #include "protocol/messages/disk_methods.h"
 #include "protocol/messages/scrub_methods.h"
+#include "simulation/wait_judge.h"
 
 namespace kobalt {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::seconds(5);
+constexpr Duration kMaxNeedlessWait = 4 * kPollInterval;
+
+bool has_finding_about(const proto::ClusterStatus& status, std::string_view kind,
+                       const std::string& subject) {
+  return std::ranges::any_of(status.findings(), [&](const proto::Finding& finding) {
+    return finding.kind() == kind && finding.subject() == subject;
+  });
+}
+
+}  // namespace
 
 bool has_finding(const proto::ClusterStatus& status, std::string_view kind) {
   return std::ranges::count(status.findings(), kind, &proto::Finding::kind) > 0;
 }
 
 bool is_awaited(const proto::ClusterStatus& status, const std::string& subject) {
-  return std::ranges::any_of(status.findings(), [&](const proto::Finding& finding) {
-    return finding.kind() == "awaited" && finding.subject() == subject;
-  });
+  return has_finding_about(status, "awaited", subject);
 }
 
 void give_up_server(Simulation& simulation, const ServerNode& server) {
@@ -30,14 +42,31 @@ void give_up_server(Simulation& simulation, const ServerNode& server) {
                                                  [](const auto& /*reply*/) {});
 }
 
+bool DeadServerOperator::check_cause(ServerId server_id) {
+  if (simulation_.wait_judge->has_cause_to_await(server_id)) {
+    needless_waits_.erase(server_id);
+    return true;
+  }
+  const Duration now = simulation_.scheduler.get_time();
+  auto& [first_time, last_time] = needless_waits_.try_emplace(server_id, now, now).first->second;
+  if (now - std::exchange(last_time, now) > 2 * kPollInterval) {
+    first_time = now;
+  }
+  if (now - first_time > kMaxNeedlessWait) {
+    report_violation("the status asks to give up writes of server {}, although none is at risk",
+                     server_id);
+  }
+  return false;
+}
+
 void DeadServerOperator::poll_status() {
-  event_id_ =
-      simulation_.scheduler.schedule_event(std::chrono::seconds(5), [this] { poll_status(); });
+  event_id_ = simulation_.scheduler.schedule_event(kPollInterval, [this] { poll_status(); });
   simulation_.cluster.get_operator().send_request(
       kGetStatus, {}, lifetime_.guard([this](const Result<proto::ClusterStatus>& status) {
         for (const ServerNode& server : simulation_.cluster.get_servers()) {
           if (status && server.is_retired() &&
-              is_awaited(*status, fmt::format("server {}", server.get_server_id()))) {
+              is_awaited(*status, fmt::format("server {}", server.get_server_id())) &&
+              check_cause(server.get_server_id())) {
             give_up_server(simulation_, server);
           } else if (status && server.is_retired() && has_finding(*status, "site_down")) {
             // The monitors do not rebuild a whole site by themselves, even one of a single server.
@@ -65,7 +94,8 @@ void DeadServerOperator::give_up_failed_disks(const proto::ClusterStatus& status
         add_removed_disks(*reply);
         for (const proto::ListedDisk& disk : reply->disks()) {
           if (disk.report().condition() == proto::DISK_FAILED &&
-              is_awaited(status, fmt::format("disk {:016x}", disk.report().disk_id()))) {
+              is_awaited(status, fmt::format("disk {:016x}", disk.report().disk_id())) &&
+              check_cause(disk.server_id())) {
             spdlog::info("the operator gives up disk {:016x}", disk.report().disk_id());
             // The listed path of a disk that the server has not seen is a guess.
             for (std::size_t index = 0; index < simulation_.environment.parameters.disk_count;
@@ -105,6 +135,13 @@ void DeadServerOperator::accept_lost_copies(const proto::ClusterStatus& status) 
   if (!std::exchange(was_copy_lost_, has_finding(status, "lost_copy")) || !was_copy_lost_) {
     return;
   }
+  if (std::ranges::none_of(simulation_.cluster.get_servers(), [&](const ServerNode& server) {
+        const ServerId server_id = server.get_server_id();
+        return has_finding_about(status, "lost_copy", fmt::format("server {}", server_id)) &&
+               check_cause(server_id);
+      })) {
+    return;
+  }
   proto::AcceptLossRequest dry_run;
   dry_run.set_is_dry_run(true);
   simulation_.cluster.get_operator().send_request(
@@ -125,6 +162,9 @@ void DeadServerOperator::give_up_undecided_writes(const proto::ClusterStatus& st
   }
   acceptance_channels_.clear();
   const auto send_acceptance = [this](const proto::BlockFinding& finding, ServerId server_id) {
+    if (!check_cause(server_id)) {
+      return;
+    }
     spdlog::info("the operator gives up the undecided write of volume_id={} offset_bytes={}",
                  finding.volume_id(), finding.offset_bytes());
     proto::AcceptLostSlotsRequest request;

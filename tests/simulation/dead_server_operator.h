@@ -21,7 +21,7 @@ bool is_awaited(const proto::ClusterStatus& status, const std::string& subject);
 void give_up_server(Simulation& simulation, const ServerNode& server);
 
 /// While it exists, gives up each destroyed server, failed disk and lost copy that is awaited,
-/// and each undecided write.
+/// and each undecided write. It requires that the WaitJudge knows a cause of the wait.
 class DeadServerOperator {
  public:
   explicit DeadServerOperator(Simulation& simulation) : simulation_(simulation) { poll_status(); }
@@ -31,6 +31,9 @@ class DeadServerOperator {
 
  private:
   void poll_status();
+  /// Returns whether the members of the server's partitions have a cause to wait for it. A wait
+  /// without one is a violation once it has outlasted an outdated status.
+  bool check_cause(ServerId server_id);
   void give_up_failed_disks(const proto::ClusterStatus& status);
   /// Adds each such disk again once it is removed, as the replacement of a failed one.
   void add_removed_disks(const proto::ListDisksReply& listing);
@@ -43,6 +46,8 @@ class DeadServerOperator {
   std::map<std::pair<ServerId, std::string>, std::unique_ptr<RpcChannel>> removed_disks_;
   std::vector<std::unique_ptr<RpcChannel>> acceptance_channels_;
   bool was_copy_lost_ = false;
+  /// The first and the last time of each server's present wait without a cause.
+  std::map<ServerId, std::pair<Duration, Duration>> needless_waits_;
   Lifetime lifetime_;
 };
 

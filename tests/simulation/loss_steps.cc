@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "simulation/dead_server_operator.h"
 #include "simulation/disk_steps.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/replica_comparison.h"
@@ -71,6 +72,18 @@ void accept_loss_beside_live_majority(Simulation& simulation) {
   require_condition(state.is_abandoned({first->get_server_id(), 0}) &&
                         state.is_abandoned({second->get_server_id(), 0}),
                     "the copies that were given up are kept");
+  // Writes need a second member, and a server with an abandoned copy cannot be that.
+  if (std::ranges::none_of(state.get_map().servers,
+                           [&, id = survivor->get_server_id()](auto& entry) {
+                             return entry.first != id && entry.second.weight > 0 &&
+                                    !simulation.cluster.get_server(entry.first).is_retired() &&
+                                    !state.is_abandoned({entry.first, 0});
+                           })) {
+    require_condition(
+        has_finding(simulation.cluster.get_operator().execute_request(kGetStatus), "single_member"),
+        "the status says that writes wait for a second member");
+    discard_abandoned_copies(simulation);
+  }
   // Only writes that the cut-off side has acknowledged may be lost.
   simulation.workload.cover_volumes(has_fork ? OperationKind::kWrite : OperationKind::kRead);
   discard_abandoned_copies(simulation);

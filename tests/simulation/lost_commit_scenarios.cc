@@ -338,6 +338,48 @@ void await_server_before_finalization(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+enum class FalseProof : std::uint8_t { kEarlierStop, kLaterStop, kLaterDetach, kLaterRestart };
+
+/// No stop, detach or holder shows that the disk has a write which it has lost at another time.
+template <FalseProof kProof>
+void await_server_despite_clean_end(Scheduler& scheduler) {
+  Simulation simulation(scheduler,
+                        generate_waiting_parameters(scheduler, CommitLoss::kWholeCommits));
+  const auto restart_cleanly = [&](ServerNode& server) {
+    server.stop_cleanly();
+    simulation.cluster.wait_until("the server has stopped", [&] { return !server.is_running(); });
+    server.lose_power();
+    server.start_process();
+    simulation.cluster.wait_until("the server has registered",
+                                  [&] { return server.find_context() != nullptr; });
+  };
+  if (kProof == FalseProof::kEarlierStop) {
+    std::ranges::for_each(simulation.cluster.get_servers(), restart_cleanly);
+  }
+  const auto [damaged, holder, stale] =
+      lose_acknowledged_write(simulation, CommitLoss::kWholeCommits);
+  if (kProof == FalseProof::kLaterDetach) {
+    simulation.workload.detach_volume(get_first_volume(simulation));
+  }
+  restart_without(simulation, *holder, *damaged);
+  if (kProof == FalseProof::kLaterStop) {
+    scheduler.run_for(3s);
+    restart_cleanly(*damaged);
+    restart_cleanly(*stale);
+  }
+  move_attachment(simulation);
+  if (kProof == FalseProof::kLaterRestart) {
+    scheduler.run_for(10s);
+    for (ServerNode* server : {damaged, stale}) {
+      server->lose_power();
+      server->start_process();
+    }
+  }
+  enqueue_block_operation(simulation, OperationKind::kRead);
+  require_stall(simulation, 10s);
+  simulation.require_convergence();
+}
+
 /// `trust_flushes` lets a copy vote without an unreachable member, but not without a slow one.
 void await_slow_holder_with_trusted_flushes(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_lost_commit_parameters(scheduler, kReplicaCount + 2));
@@ -449,6 +491,41 @@ void damage_stray_write_beside_power_cut(Scheduler& scheduler) {
   damage_guest_data(simulation, *holder);
   simulation.remove_faults();
   require_undecided_write(simulation);
+  simulation.require_convergence();
+}
+
+/// Two such writes delay neither the overwrite of one, nor another chunk after a further failure.
+void serve_beside_undecided_writes(Scheduler& scheduler) {
+  Parameters parameters = generate_waiting_parameters(scheduler, CommitLoss::kWholeCommits);
+  parameters.monitor.rebuild_delay = 24h;
+  parameters.workload.region_blocks = 8;
+  Simulation simulation(scheduler, parameters);
+  const auto [holder, restarted, third] = write_to_every_replica(simulation);
+  Workload::VolumeSlot& slot = get_first_volume(simulation);
+  const std::uint64_t offset_bytes =
+      slot.volume.cover_regions(OperationKind::kRead)[0].offset_bytes;
+  const auto require_completion = [&](const GuestOperation& operation) {
+    const std::shared_ptr<Guest> guest = slot.current_guest.lock();
+    guest->enqueue_operation(operation);
+    simulation.cluster.wait_until("the operation completes", [&] { return guest->is_idle(); });
+  };
+  restarted->lose_power();
+  third->lose_power();
+  slot.current_guest.lock()->enqueue_operation(
+      {OperationKind::kWrite, offset_bytes, 2 * kBlockBytes});
+  scheduler.run_for(500ms);
+  std::ranges::for_each(simulation.workload.get_clients(), &Node::lose_power);
+  holder->crash_process();
+  damage_guest_data(simulation, *holder);
+  simulation.remove_faults();
+  scheduler.run_for(15s);
+  third->crash_process();
+  move_attachment(simulation);
+  require_completion({OperationKind::kRead, kChunkBytes, kBlockBytes});
+  third->start_process();
+  require_completion({OperationKind::kWrite, offset_bytes, kBlockBytes});
+  require_completion({OperationKind::kWrite, offset_bytes + kBlockBytes, kBlockBytes});
+  require_condition(simulation.workload.get_statistics().failure_count == 0, "no operation fails");
   simulation.require_convergence();
 }
 
@@ -597,6 +674,12 @@ std::vector<Scenario> list_lost_commit_scenarios() {
       {"await_wiped_holder_of_lost_commit", await_wiped_holder<CommitLoss::kWholeCommits>},
       {"await_refilling_holder", await_refilling_holder},
       {"damage_stray_write_beside_power_cut", damage_stray_write_beside_power_cut},
+      {"serve_beside_undecided_writes", serve_beside_undecided_writes},
+      {"await_server_after_earlier_stop", await_server_despite_clean_end<FalseProof::kEarlierStop>},
+      {"await_server_after_later_stop", await_server_despite_clean_end<FalseProof::kLaterStop>},
+      {"await_server_after_later_restart",
+       await_server_despite_clean_end<FalseProof::kLaterRestart>},
+      {"await_server_after_later_detach", await_server_despite_clean_end<FalseProof::kLaterDetach>},
       {"damage_stray_write_on_target", damage_stray_write_on_target},
       {"damage_last_copy_of_dropped_write", damage_last_copy_of_lost_write<CommitLoss::kData>},
       {"damage_last_copy_of_lost_commit",

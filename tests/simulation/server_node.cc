@@ -162,6 +162,7 @@ void ServerNode::destroy_components() {
 }
 
 void ServerNode::drop_volatile_caches() {
+  ++power_loss_count_;
   position_files_.clear();
   saved_view_.clear();
   for (SimulatedDisk& disk : disks_) {

@@ -31,6 +31,7 @@ class ServerNode final : public Node {
   void permit_eviction() { may_be_evicted_ = true; }
   void set_disk_conditions(const DiskConditions& conditions);
   void wipe_disks();
+  [[nodiscard]] std::uint64_t get_power_loss_count() const { return power_loss_count_; }
 
   /// Returns null unless the server runs and has registered.
   [[nodiscard]] const ReplicaContext* find_context() const {
@@ -73,6 +74,7 @@ class ServerNode final : public Node {
   std::bitset<kMaxDiskCount> missing_disks_;
   const SimulatedDisk* retired_disk_ = nullptr;
   std::size_t rename_count_ = 0;
+  std::uint64_t power_loss_count_ = 0;
   /// By disk id. They last until the power is cut.
   std::map<std::uint64_t, std::shared_ptr<PositionFile>> position_files_;
   std::string saved_view_;

@@ -13,6 +13,7 @@
 #include "simulation/recovery_steps.h"
 #include "simulation/replica_comparison.h"
 #include "simulation/vote_checker.h"
+#include "simulation/wait_judge.h"
 
 namespace kobalt {
 namespace {
@@ -92,7 +93,8 @@ Simulation::Simulation(Scheduler& simulation_scheduler, Parameters simulation_pa
       environment{scheduler, std::move(simulation_parameters)},
       cluster(environment),
       workload(environment, cluster),
-      vote_checker(std::make_unique<VoteChecker>(environment, cluster, workload)) {
+      vote_checker(std::make_unique<VoteChecker>(environment, cluster, workload)),
+      wait_judge(std::make_unique<WaitJudge>(environment, cluster, workload)) {
   cluster.wait_until_healthy();
   const WorkloadParameters& parameters = environment.parameters.workload;
   for (std::size_t index = 0; index < parameters.volume_count; ++index) {

@@ -12,6 +12,7 @@ namespace kobalt {
 
 class HypervisorFleet;
 class VoteChecker;
+class WaitJudge;
 
 /// A cluster with its workload.
 struct Simulation {
@@ -33,6 +34,7 @@ struct Simulation {
   Cluster cluster;
   Workload workload;
   std::unique_ptr<VoteChecker> vote_checker;
+  std::unique_ptr<WaitJudge> wait_judge;
   /// Not empty once a random fault has wiped two servers at once, which can end the commit quorum.
   std::set<ServerId> wiped_server_ids;
   /// Rises when a leader warns that an override of the commit quorum will fence every attachment.

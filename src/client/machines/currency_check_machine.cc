@@ -1,13 +1,18 @@
 #include "client/machines/currency_check_machine.h"
 
+#include "client/common/delays.h"
+
 namespace kobalt {
 
 CurrencyCheckActions CurrencyCheckMachine::advance_state(TimePoint now) {
   CurrencyCheckActions actions;
   if (!is_started_ && now >= deadline_) {
     is_started_ = true;
-    deadline_ = now + chunks_.load.write_delay.get_delay();
     tally_ = DigestTally(chunks_.locate_chunk(chunk_index_));
+    // A check beside a current replica is for the others, whose digests may be the late ones.
+    const bool has_current_replica =
+        chunks_.current_replicas.get_readable_members(chunk_index_, {}, get_replica_set()).any();
+    deadline_ = now + (has_current_replica ? kMaxHedgeDelay : chunks_.load.write_delay.get_delay());
     // After an abandoned write, the check ends without a result.
     if (chunks_.reconciled.is_reconciled(chunk_index_)) {
       chunks_.current_replicas.start_check(chunk_index_);

@@ -47,6 +47,23 @@ TEST_F(ReadMachineTest, WithoutLeaseReturnsHighestVersionOfQuorum) {
   EXPECT_EQ(read.take_result().extents.front().version, (Version{1, 2}));
 }
 
+TEST_F(ReadMachineTest, RepeatedCurrencyCheckWaitsForALateDigest) {
+  for (const bool is_repeated : {false, true}) {
+    CurrencyCheckMachine check(chunks, kCleanChunk, now);
+    now = check.advance_state(now).deadline;
+    ASSERT_EQ(check.advance_state(now).request_digests, 0b111);
+    check.handle_reply({0, 0}, Digest{5}, now);
+    now += chunks.load.write_delay.get_delay();
+    ASSERT_EQ(check.handle_reply({0, 1}, Digest{5}, now).is_finished, !is_repeated);
+    if (is_repeated) {
+      EXPECT_TRUE(check.handle_reply({0, 2}, Digest{5}, now).is_finished);
+    }
+  }
+  EXPECT_EQ(chunks.current_replicas.get_readable_members(kCleanChunk, kRange,
+                                                         chunks.locate_chunk(kCleanChunk)),
+            0b111);
+}
+
 TEST_F(ReadMachineTest, AsksAMemberThatLackedABlockOnlyForVersionsUntilItMatches) {
   const ReadActions start = read.advance_state(now);
   const MemberMask outdated = start.request_data;

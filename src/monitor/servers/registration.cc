@@ -18,11 +18,13 @@ namespace {
 
 constexpr int kMaxDiskCount = 256;
 
+bool has_equal_position(const proto::DiskState& first, const proto::DiskState& second) {
+  return first.disk_id() == second.disk_id() && first.log_position() == second.log_position() &&
+         first.nonce() == second.nonce();
+}
+
 bool have_equal_positions(const DiskStates& left, const DiskStates& right) {
-  return std::ranges::equal(left, right, [](const auto& first, const auto& second) {
-    return first.disk_id() == second.disk_id() && first.log_position() == second.log_position() &&
-           first.nonce() == second.nonce();
-  });
+  return std::ranges::equal(left, right, has_equal_position);
 }
 
 Result<void> validate_description(const proto::RegisterServerRequest& request) {
@@ -181,6 +183,26 @@ void record_removed_disks(proto::ServerRecord& record, const DiskStates& previou
   disk_ids.erase(disk_ids.begin(), disk_ids.end() - std::min(disk_ids.size(), kMaxDiskCount));
 }
 
+/// A disk stays stopped while it is absent. An open one has a new nonce or a later position.
+void retain_stopped_disks(proto::ServerRecord& record, const DiskStates& previous_disks) {
+  const auto is_open = [&](std::uint64_t disk_id) {
+    const auto previous = std::ranges::find(previous_disks, disk_id, &proto::DiskState::disk_id);
+    return previous == previous_disks.end() ||
+           std::ranges::none_of(record.disks(), std::bind_front(has_equal_position, *previous));
+  };
+  auto& disk_ids = *record.mutable_stopped_disk_ids();
+  disk_ids.erase(std::remove_if(disk_ids.begin(), disk_ids.end(), is_open), disk_ids.end());
+}
+
+void record_stopped_disks(proto::ServerRecord& record, const DiskStates& stopped_disks) {
+  for (const proto::DiskState& disk : record.disks()) {
+    if (std::ranges::count(stopped_disks, disk.disk_id(), &proto::DiskState::disk_id) > 0 &&
+        std::ranges::count(record.stopped_disk_ids(), disk.disk_id()) == 0) {
+      record.add_stopped_disk_ids(disk.disk_id());
+    }
+  }
+}
+
 /// A recovery from an outdated state has lost the reservations of the lowest free ids, or of those
 /// that follow an earlier recovery's first id. So each continues from a high, random id.
 ServerId select_first_server_id(const ClusterState& state) {
@@ -278,6 +300,7 @@ Result<proto::Registration> get_registration(ChangeDraft& draft, ServerTracker& 
           registration.set_recovered_incarnation(record.recovered_incarnation());
         }
         *registration.mutable_disks() = record.disks();
+        *registration.mutable_stopped_disk_ids() = record.stopped_disk_ids();
         *registration.mutable_disk_paths() = record.disk_paths();
         // A process asks without a known state before it opens any disk.
         const bool is_start = !request.has_known_state() && !request.address().empty();
@@ -369,6 +392,9 @@ Result<proto::RegisterServerReply> register_server(ChangeDraft& draft, const Ser
   record.set_machine_id(request.machine_id());
   *record.mutable_disk_paths() = request.disk_paths();
   record_removed_disks(record, previous->disks());
+  if (!is_mutated("r10_keep_stopped_disks")) {
+    retain_stopped_disks(record, previous->disks());
+  }
   record.set_was_stopped_cleanly(reply.was_stopped_cleanly());
   record.set_is_stopped_cleanly(record.is_stopped_cleanly() && is_mutated("r10_keep_stop_mark"));
   draft.put_entry(server_id, {.address = request.address(),
@@ -394,9 +420,13 @@ Result<proto::Empty> stop_server(ChangeDraft& draft, const ServerTracker& tracke
           if (request.is_retraction()) {
             record.set_min_stop_incarnation(request.incarnation() + 1);
             record.clear_is_stopped_cleanly();
+            record.clear_stopped_disk_ids();
           } else if (!request.are_disks_released()) {
             merge_disks(*record.mutable_disks(), request.disks());
-            record.set_is_stopped_cleanly(true);
+            record.set_is_stopped_cleanly(!request.is_recovering());
+            if (draft.is_enabled(Feature::kStoppedDisks)) {
+              record_stopped_disks(record, request.disks());
+            }
           }
           return proto::Empty();
         });

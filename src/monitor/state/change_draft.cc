@@ -116,6 +116,26 @@ void ChangeDraft::archive_audit_entries() {
   change_.set_archived_audit_id(last_audit_id_);
 }
 
+void ChangeDraft::record_ended_generation(const proto::VolumeRecord& previous,
+                                          proto::VolumeRecord& volume) {
+  const bool is_new_generation = volume.generation() != previous.generation();
+  // A holder that detaches with pending writes may still complete them.
+  const bool has_last_ended = !volume.is_attached() && (volume.is_clean() || is_new_generation);
+  const Generation ended_generation =
+      volume.generation() - (has_last_ended || volume.generation() == 0 ? 0 : 1);
+  if (ended_generation <= previous.ended_generation()) {
+    volume.set_ended_generation(previous.ended_generation());
+    volume.set_end_revision(previous.end_revision());
+    return;
+  }
+  if (has_last_ended && volume.revision() == previous.revision()) {
+    volume.set_revision(allocate_revision());
+  }
+  volume.set_ended_generation(ended_generation);
+  volume.set_end_revision(has_last_ended || is_new_generation ? volume.revision()
+                                                              : previous.revision());
+}
+
 void ChangeDraft::put_volume(proto::VolumeRecord volume) {
   const proto::VolumeRecord* previous = find_volume(volume.volume_id());
   if (previous != nullptr) {
@@ -126,6 +146,9 @@ void ChangeDraft::put_volume(proto::VolumeRecord volume) {
   };
   if (update_grants(volume, previous, caller_, find_revocation)) {
     volume.set_revision(allocate_revision());
+  }
+  if (is_enabled(Feature::kEndedGenerations) && previous != nullptr && !volume.is_deleted()) {
+    record_ended_generation(*previous, volume);
   }
   const VolumeId volume_id = volume.volume_id();
   if (savepoint_) {

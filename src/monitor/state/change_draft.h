@@ -164,6 +164,8 @@ class ChangeDraft {
     absl::flat_hash_map<std::string, std::optional<VolumeId>> volume_ids;
   };
 
+  /// Sets GenerationEntry.ended_generation and end_revision of `volume`.
+  void record_ended_generation(const proto::VolumeRecord& previous, proto::VolumeRecord& volume);
   void log_member_changes(const proto::VolumeRecord& previous, const proto::VolumeRecord& volume);
   void archive_audit_entries();
   void retain_copies(PartitionId partition_id, const PartitionRow& row);

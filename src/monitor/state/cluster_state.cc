@@ -296,6 +296,8 @@ void ClusterState::apply_volume(proto::VolumeRecord volume) {
     entry.set_revision(volume.revision());
     entry.set_generation(volume.generation());
     entry.set_exclusive_generation(volume.exclusive_generation());
+    entry.set_ended_generation(volume.ended_generation());
+    entry.set_end_revision(volume.end_revision());
     entry.set_is_deleted(volume.is_deleted());
     if (volume.has_layer_map()) {
       *entry.mutable_layer_map() = volume.layer_map();

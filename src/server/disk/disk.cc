@@ -9,6 +9,7 @@
 #include "server/disk/key_ring.h"
 #include "server/disk/partition_bitmap.h"
 #include "server/disk/position_file.h"
+#include "server/disk/unverified_marks.h"
 
 namespace kobalt {
 namespace {
@@ -71,6 +72,17 @@ proto::DiskState Disk::build_state() const {
   state.set_capacity_bytes(usage.capacity_bytes);
   state.set_used_bytes(usage.used_bytes);
   state.set_is_full(usage.is_full);
+  return state;
+}
+
+proto::DiskState Disk::build_served_state() const {
+  if (is_serving_) {
+    return build_state();
+  }
+  proto::DiskState state = last_served_state_;
+  if (state.disk_id() != 0) {
+    state.set_log_position(std::max(state.log_position(), published_position_));
+  }
   return state;
 }
 
@@ -163,6 +175,14 @@ void Disk::release_device() {
   }
 }
 
+void Disk::record_log_end(bool is_stopped) {
+  // The rollback check has covered the end of a stopped disk's log.
+  is_log_end_unknown_ &= !is_stopped || are_marks_pending(record_);
+  if (is_log_end_unknown_) {
+    record_.set_is_log_end_unverified(true);
+  }
+}
+
 void Disk::start_serving(bool was_stopped_cleanly) {
   KOBALT_CHECK(status_ == DiskStatus::kOpen && !record_.incarnations().empty());
   record_.mutable_incarnations()->rbegin()->set_is_registered(true);
@@ -207,31 +227,30 @@ void Disk::begin_service(bool was_stopped_cleanly) {
   }
   // After a clean stop, the rollback check has covered the end of the log.
   if (!is_serving_ && was_stopped_cleanly) {
-    record_.set_is_log_end_unverified(false);
-    record_.clear_unverified_partitions();
-  } else if (!is_serving_ && record_.is_log_end_unverified()) {
-    record_.set_unverified_partitions(record_.partitions());
+    clear_unverified_marks(record_);
+  } else if (!is_serving_ && is_log_end_unknown_) {
+    mark_listed_copies(record_);
   } else if (!is_serving_ && is_mutated("r10_forget_unverified_copies")) {
     record_.clear_unverified_partitions();
   }
   is_serving_ = true;
+  published_position_ = 0;
   is_log_end_unknown_ = false;
   is_reinstated_ = false;
   save_record();
   maintain_store();
 }
 
-void Disk::settle_generations(std::uint64_t revision) {
-  const auto may_advance = [this, revision] {
-    return is_serving_ && record_.settled_generation_revision() != revision &&
-           !record_.is_log_end_unverified() && !has_any_partition(record_.unverified_partitions());
+void Disk::settle_generations(std::uint64_t revision, bool may_store_later_revision) {
+  const auto may_advance = [=, this] {
+    return is_serving_ && can_settle_revision(record_, revision, may_store_later_revision);
   };
   if (!may_advance()) {
     return;
   }
   store_->wait_for_mutations([=, this](const Result<void>& result) {
     if (result && may_advance()) {
-      record_.set_settled_generation_revision(revision);
+      settle_revision(record_, revision);
       save_record();
     }
   });
@@ -242,6 +261,7 @@ LogPosition Disk::publish_position() const {
   if (position_file_ != nullptr) {
     position_file_->record_position(position);
   }
+  published_position_ = position;
   return position;
 }
 
@@ -303,10 +323,6 @@ void Disk::apply_directive(const proto::DiskDirective& directive) {
 }
 
 void Disk::save_record(Callback<void> callback) {
-  // The mark is durable with the pending incarnation, before the position file is started again.
-  if (is_log_end_unknown_) {
-    record_.set_is_log_end_unverified(true);
-  }
   store_->write_owner_record(record_.SerializeAsString(), std::move(callback));
 }
 

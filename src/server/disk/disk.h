@@ -125,9 +125,7 @@ class Disk {
   /// For a disk that is not open, returns the last known state.
   [[nodiscard]] proto::DiskState build_state() const;
   /// Returns the state in which the disk serves or last served, or an empty one.
-  [[nodiscard]] proto::DiskState build_served_state() const {
-    return is_serving_ ? build_state() : last_served_state_;
-  }
+  [[nodiscard]] proto::DiskState build_served_state() const;
   /// Leaves out the registration and the partitions.
   [[nodiscard]] proto::DiskReport build_report() const;
 
@@ -150,6 +148,9 @@ class Disk {
 
   // The rest requires an open disk. get_store also accepts a read-only one.
 
+  /// Notes in the record whether the disk may have lost its last commits. That must be durable
+  /// before start_serving. `is_stopped` if the monitors have its final position.
+  void record_log_end(bool is_stopped);
   /// `was_stopped_cleanly` refers to the previous incarnation.
   void start_serving(bool was_stopped_cleanly);
   /// Rule R15: whether the disk served in `incarnation` until an earlier process ended, and has
@@ -159,8 +160,8 @@ class Disk {
   void prepare_resumption(Callback<void> callback);
   /// Has no effect if the disk has closed since prepare_resumption.
   void resume_serving();
-  /// Advances DiskRecord::settled_generation_revision to the server's `revision`.
-  void settle_generations(std::uint64_t revision);
+  /// Advances the record's settled revisions to the server's `revision`. See unverified_marks.h.
+  void settle_generations(std::uint64_t revision, bool may_store_later_revision);
   /// Updates the header and the memory limits, raises the store's format once that is allowed,
   /// and extends it if the device has grown.
   void maintain_store();
@@ -241,6 +242,8 @@ class Disk {
   proto::DiskGoal goal_ = proto::DISK_GOAL_USE;
   DiskUsage last_usage_;
   proto::DiskState last_served_state_;
+  /// The last result of publish_position. A reply may follow the closing of the disk.
+  mutable LogPosition published_position_ = 0;
   std::uint64_t size_bytes_ = 0;
   /// The device's size when maintain_store last acted.
   std::uint64_t maintained_size_bytes_ = 0;

@@ -5,6 +5,7 @@
 
 #include "base/mutation.h"
 #include "server/disk/partition_bitmap.h"
+#include "server/disk/unverified_marks.h"
 
 namespace kobalt {
 namespace {
@@ -20,7 +21,7 @@ bool is_log_end_unverified(const Disk* disk) { return disk->get_record().is_log_
 void unlist_partition(proto::DiskRecord& record, PartitionId partition_id) {
   set_partition(*record.mutable_partitions(), partition_id, false);
   set_partition(*record.mutable_failed_partitions(), partition_id, false);
-  set_partition(*record.mutable_unverified_partitions(), partition_id, false);
+  clear_unverified_mark(record, partition_id);
 }
 
 }  // namespace
@@ -115,6 +116,9 @@ void DiskAssignment::list_partition(Disk& disk, PartitionId partition_id) {
 
 void DiskAssignment::assign_partitions(std::span<const PartitionId> member_partitions,
                                        bool is_list_complete) {
+  if (is_list_complete && !is_mutated("r10_keep_marks_of_left_copies")) {
+    unmark_left_copies(member_partitions);
+  }
   if (has_absent_disk_) {
     save_records();
     return;
@@ -156,6 +160,18 @@ void DiskAssignment::assign_partitions(std::span<const PartitionId> member_parti
   }
   save_records();
   delete_garbage();
+}
+
+// The members of a row have all its writes, so no quorum depends on a copy that has left it.
+void DiskAssignment::unmark_left_copies(std::span<const PartitionId> member_partitions) {
+  for (Disk* disk : disks_) {
+    for (const PartitionId partition_id :
+         list_partitions(disk->get_record().unverified_partitions(), disk_indexes_.size())) {
+      if (!std::ranges::binary_search(member_partitions, partition_id)) {
+        clear_unverified_mark(edit_record(*disk), partition_id);
+      }
+    }
+  }
 }
 
 void DiskAssignment::mark_unassigned_failure() {
@@ -278,7 +294,7 @@ bool DiskAssignment::is_unverified(PartitionId partition_id) const {
 
 void DiskAssignment::clear_failure(PartitionId partition_id) {
   proto::DiskRecord& record = edit_record(*find_disk(partition_id));
-  set_partition(*record.mutable_unverified_partitions(), partition_id, false);
+  clear_unverified_mark(record, partition_id);
   set_partition(*record.mutable_failed_partitions(), partition_id, false);
   if (!save_timer_.is_pending()) {
     save_timer_.start(kSaveDelay, [this] { save_records(); });

@@ -102,6 +102,7 @@ class DiskAssignment {
       std::span<const PartitionId> member_partitions) const;
   void add_listed_copy(Disk& disk, PartitionId partition_id);
   void list_partition(Disk& disk, PartitionId partition_id);
+  void unmark_left_copies(std::span<const PartitionId> member_partitions);
   void resolve_outgoing_copies(std::span<const PartitionId> member_partitions, bool are_lost);
   void finish_deletion(Disk& disk, std::span<const PartitionId> partition_ids, bool is_deleted);
   void delete_garbage();

@@ -7,6 +7,7 @@
 #include "server/disk/key_ring.h"
 #include "server/disk/position_file.h"
 #include "server/disk/rollback_check.h"
+#include "server/disk/unverified_marks.h"
 #include "storage/format/superblock.h"
 
 namespace kobalt {
@@ -424,7 +425,7 @@ void Disk::check_position_file() {
   const bool is_last_position_known =
       record_.incarnations().empty() || last_served_state_.disk_id() == disk_id_ ||
       (position_file_ != nullptr && position_file_->covers_last_incarnation(record_));
-  is_log_end_unknown_ = !is_last_position_known;
+  is_log_end_unknown_ = !is_last_position_known || are_marks_pending(record_);
 }
 
 void Disk::mark_copies_failed() {

@@ -583,7 +583,8 @@ void DiskSet::maintain_disks() {
   for (Disk* disk : disks_) {
     if (disk->is_serving()) {
       disk->maintain_store();
-      disk->settle_generations(view_.get_generation_revision());
+      disk->settle_generations(view_.get_generation_revision(),
+                               view_.is_enabled(Feature::kEndedGenerations));
     } else if (!is_listed(*disk) && !has_absent_disk()) {
       disk->release_device();
     } else if (has_registration_ && disk->needs_erasure() && !disk->is_opening() &&

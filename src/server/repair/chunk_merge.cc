@@ -262,8 +262,6 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
     kLost,
     /// It was acknowledged if this replica stored it too, and then lost it.
     kUndecided,
-    /// Only targets of a move have it, so it was never acknowledged.
-    kUnacknowledged,
   };
 
   [[nodiscard]] Verdict classify_unknown_block(const DamagedWrite& write) const {
@@ -284,14 +282,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
         })) {
       return Verdict::kAvoidable;
     }
-    const PartitionRow& row = context_.get_row(partition_id_);
-    const auto& replicas = row.replicas;
-    // A pinned move may have committed, and a salvage merges copies of other rows.
-    if (row.is_serving() && !row.is_pinned && !plan_.adopts_seal &&
-        context_.may_lack_acknowledged_write(request_.key) &&
-        std::ranges::none_of(replicas, has_unknown_copy) && !is_mutated("r10_await_target_write")) {
-      return Verdict::kUnacknowledged;
-    }
+    const auto& replicas = context_.get_row(partition_id_).replicas;
     if (replicas.has_majority(has_unknown_copy)) {
       return Verdict::kLost;
     }
@@ -316,8 +307,7 @@ class ChunkMerge : public std::enable_shared_from_this<ChunkMerge> {
         const Verdict verdict = classify_unknown_block(write);
         if (verdict == Verdict::kLost) {
           step.blocks.push_back(index);
-        } else if (verdict != Verdict::kUnacknowledged &&
-                   (verdict != Verdict::kUndecided || !is_mutated("r10_skip_undecided_write"))) {
+        } else if (verdict != Verdict::kUndecided || !is_mutated("r10_skip_undecided_write")) {
           is_incomplete_ = true;
           if (verdict == Verdict::kUndecided) {
             undecided_writes.push_back(write);
@@ -535,11 +525,13 @@ MergeOutcome classify_unreachable_source(const ReplicaContext& context, ServerId
                                                : MergeOutcome::kSourceUnusable;
 }
 
-bool satisfies_recovery(const ReplicaContext& context, RecoveryState recovery,
+bool satisfies_recovery(const ReplicaContext& context, const ChunkKey& key, RecoveryState recovery,
                         const SourceErrors& errors) {
+  const PartitionRow& row = context.get_row(context.locate_chunk(key));
   return std::ranges::all_of(errors, [&](const SourceError& failure) {
     return satisfies_recovery(recovery,
-                              classify_merge_error(context, failure.source_id, failure.error));
+                              classify_merge_error(context, failure.source_id, failure.error),
+                              is_dispensable_member(row, failure.source_id));
   });
 }
 

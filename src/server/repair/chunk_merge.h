@@ -38,7 +38,7 @@ MergeOutcome classify_unreachable_source(const ReplicaContext& context, ServerId
 
 /// Returns whether the merges that ended with `errors` settle what `recovery` needs of their
 /// sources.
-bool satisfies_recovery(const ReplicaContext& context, RecoveryState recovery,
+bool satisfies_recovery(const ReplicaContext& context, const ChunkKey& key, RecoveryState recovery,
                         const SourceErrors& errors);
 
 /// Classifies a failed merge from `source_id`.

@@ -84,7 +84,7 @@ void ChunkRepairer::recover_chunk(const ChunkKey& key, RecoveryState recovery, U
     }
     errors.insert(errors.end(), skipped_sources.begin(), skipped_sources.end());
     if (const RecoveryState needed = context_.get_volume_recovery(partition_id, key.volume_id);
-        needed != RecoveryState::kNone && satisfies_recovery(context_, needed, errors)) {
+        needed != RecoveryState::kNone && satisfies_recovery(context_, key, needed, errors)) {
       context_.partitions.mark_chunk_recovered(key);
     }
     if (!has_dropped_writes) {
@@ -94,7 +94,7 @@ void ChunkRepairer::recover_chunk(const ChunkKey& key, RecoveryState recovery, U
     context_.get_store(partition_id)
         .resolve_dropped_writes(
             key, context_.view.get_layer_map(key.volume_id),
-            satisfies_recovery(context_, RecoveryState::kUnverified, errors),
+            satisfies_recovery(context_, key, RecoveryState::kUnverified, errors),
             context_.lifetime.guard(
                 [this, done = std::move(done)](const Result<void>& /*result*/) mutable {
                   context_.partitions.invalidate_report();

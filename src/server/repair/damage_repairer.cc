@@ -282,7 +282,8 @@ void DamageRepairer::resolve_dropped_writes(const ChunkKey& key, const SourceErr
   if (store != nullptr && store->has_dropped_writes(key)) {
     store->resolve_dropped_writes(
         key, context_.view.get_layer_map(key.volume_id),
-        are_members_unchanged && satisfies_recovery(context_, RecoveryState::kUnverified, errors),
+        are_members_unchanged &&
+            satisfies_recovery(context_, key, RecoveryState::kUnverified, errors),
         context_.lifetime.guard([=, this](const Result<void>& /*result*/) {
           context_.partitions.invalidate_report();
           check_unknown_blocks(key, has_every_member_answered);

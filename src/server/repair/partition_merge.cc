@@ -17,6 +17,7 @@ constexpr std::size_t kMaxPageChunks = 256;
 /// A chunk of one piece spends most of its time in round trips, so more of them run at once.
 constexpr std::size_t kMaxRunningSmallChunks = 4;
 constexpr std::size_t kMaxRunningLargeChunks = 2;
+constexpr std::size_t kMaxDamagedChunkCount = 1024;
 
 class PartitionMerge : public std::enable_shared_from_this<PartitionMerge> {
  public:
@@ -86,7 +87,7 @@ class PartitionMerge : public std::enable_shared_from_this<PartitionMerge> {
       return;
     }
     // The worst state of the source during the merge counts.
-    result_.outcome = std::max(result_.outcome, classify_source(reply.state()));
+    record_outcome(classify_source(reply.state()));
     if (classify_source(reply.state()) >= MergeOutcome::kSourceUnusable) {
       // An earlier page's kCorrupted would claim that the remaining pages were merged.
       result_.error.reset();
@@ -166,7 +167,13 @@ class PartitionMerge : public std::enable_shared_from_this<PartitionMerge> {
       max_running_count_ =
           *block_count > kMaxBlocksPerFetch ? kMaxRunningLargeChunks : kMaxRunningSmallChunks;
     } else {
+      const MergeOutcome partial_outcome = result_.partial_outcome;
       record_error(block_count.error());
+      if (block_count.error().code == ErrorCode::kCorrupted &&
+          result_.damaged_keys.size() < kMaxDamagedChunkCount) {
+        result_.damaged_keys.push_back(chunk.key);
+        result_.partial_outcome = partial_outcome;
+      }
       if (block_count.error().code != ErrorCode::kCorrupted) {
         remaining_chunks_.clear();
         listed_chunks_.clear();
@@ -181,8 +188,12 @@ class PartitionMerge : public std::enable_shared_from_this<PartitionMerge> {
     if (!result_.error || error.code != ErrorCode::kCorrupted) {
       result_.error = error;
     }
-    result_.outcome =
-        std::max(result_.outcome, classify_merge_error(context_, request_.source_id, error));
+    record_outcome(classify_merge_error(context_, request_.source_id, error));
+  }
+
+  void record_outcome(MergeOutcome outcome) {
+    result_.outcome = std::max(result_.outcome, outcome);
+    result_.partial_outcome = std::max(result_.partial_outcome, outcome);
   }
 
   /// Requires that no chunk is running.
@@ -210,7 +221,8 @@ class PartitionMerge : public std::enable_shared_from_this<PartitionMerge> {
   std::deque<ChunkSummary> remaining_chunks_;
   std::size_t running_count_ = 0;
   std::size_t max_running_count_ = 1;
-  PartitionMergeResult result_{.outcome = MergeOutcome::kMergedFromVoter};
+  PartitionMergeResult result_{.outcome = MergeOutcome::kMergedFromVoter,
+                               .partial_outcome = MergeOutcome::kMergedFromVoter};
 };
 
 }  // namespace

@@ -13,6 +13,9 @@ struct PartitionMergeResult {
   std::uint64_t merged_block_count = 0;
   /// Why not everything was merged. After kCorrupted, everything readable was.
   std::optional<Error> error;
+  /// Chunks that failed with kCorrupted, and the outcome of all other chunks.
+  std::vector<ChunkKey> damaged_keys;
+  MergeOutcome partial_outcome = MergeOutcome::kInterrupted;
 };
 
 /// Returns the outcome of having merged everything from a source in `state`.

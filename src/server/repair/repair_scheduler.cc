@@ -386,9 +386,21 @@ void RepairScheduler::start_transfer(Priority priority, const Merge& merge) {
                     spdlog::trace("merged {} blocks of partition_id={} from server {}: {}",
                                   result.merged_block_count, merge.partition_id, merge.source_id,
                                   result.error ? result.error->message : "done");
+                    record_partial_merge(merge, result);
                     finish_merge(merge, result.outcome);
                     schedule_dispatch();
                   });
+}
+
+void RepairScheduler::record_partial_merge(const Merge& merge, const PartitionMergeResult& result) {
+  if (result.damaged_keys.empty() || !is_current(merge)) {
+    return;
+  }
+  update_member(merge.partition_id, merge.source_id,
+                [&](PartitionProgress& progress, std::size_t index) {
+                  context_.partitions.add_unmerged_chunks(merge.partition_id, result.damaged_keys);
+                  progress.record_partial_merge(index, result.partial_outcome);
+                });
 }
 
 void RepairScheduler::finish_merge(const Merge& merge, MergeOutcome outcome) {
@@ -417,8 +429,8 @@ void RepairScheduler::skip_source(ServerId source_id) {
     for (const PartitionId partition_id : source.delayed_partitions) {
       // A copy that awaits the source gets here with every retry.
       if (context_.partitions.is_member(partition_id) &&
-          satisfies_recovery(context_.partitions.get_progress(partition_id).get_recovery(),
-                             outcome)) {
+          satisfies_recovery(context_.partitions.get_progress(partition_id).get_recovery(), outcome,
+                             is_dispensable_member(context_.get_row(partition_id), source_id))) {
         update_member(partition_id, source_id, [&](PartitionProgress& progress, std::size_t index) {
           progress.skip_member(index, outcome);
         });

@@ -123,6 +123,7 @@ class RepairScheduler {
                          const Result<proto::GetPartitionDigestsReply>& reply);
   void start_transfers(Priority priority);
   void start_transfer(Priority priority, const Merge& merge);
+  void record_partial_merge(const Merge& merge, const PartitionMergeResult& result);
   void finish_merge(const Merge& merge, MergeOutcome outcome);
   void skip_source(ServerId source_id);
   void schedule_retry();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/mutation.h"
 #include "base/omitted_versions.h"
 #include "server/service/authorization.h"
 
@@ -32,6 +33,15 @@ Result<void> validate_write(const BlockRequest& request) {
 
 Result<void> validate_write_message(const Message& message) {
   return decode_block_request(message).and_then(validate_write);
+}
+
+/// Rule R10: such a copy answers no read, but it is a source of every merge, so its acknowledgement
+/// of a new write counts.
+bool awaits_only_decision(const ReplicaContext& context, PartitionId partition_id,
+                          const ChunkKey& key) {
+  return context.undecided_writes.contains(key) &&
+         !is_mutated("r10_undecided_chunk_refuses_writes") &&
+         context.partitions.get_chunk_recovery(partition_id, key) == RecoveryState::kUnverified;
 }
 
 }  // namespace
@@ -99,7 +109,8 @@ void BlockService::store_blocks(Message message, Responder responder) {
   const std::size_t size_bytes = request->fragment.data.size();
   const auto& extents = request->fragment.extents;
   const bool may_vote =
-      repairer_.check_vote(*partition_id, key, extents.empty() ? 0 : extents[0].version.sequence);
+      repairer_.check_vote(*partition_id, key, extents.empty() ? 0 : extents[0].version.sequence) ||
+      awaits_only_decision(context_, *partition_id, key);
   const bool is_partial_discard =
       request->header.range.block_count == 1 && size_bytes == kBlockBytes;
   Disk& disk = context_.partitions.get_disk(*partition_id);

@@ -1,16 +1,15 @@
-"""Copies that count as unverified after a machine's restart, although no write is at risk."""
+"""After a machine's restart, a copy waits for a dead server only if a write is at risk."""
 
 import os
 import time
 from pathlib import Path
 
-from dev_cluster import CHUNK_BYTES, STALL_SECONDS, wait_until
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, wait_until
 from disk_steps import wait_for_disk_state
-from known_bug import SMALL_CLUSTER, check_symptom_absent, create_written_volume, mark_known_bug
-from stalled_reads import check_reads_complete, count_stalled_reads
-from test_awaited_members import delete_position_files
-from verified_load import connect_nbd
+from test_awaited_members import WAIT_KINDS, delete_position_files
+from verified_load import OLD_BLOCK, connect_nbd, read_range, wait_for_export, write_range
 
+SMALL_CLUSTER = {"servers": 3, "disks": 1, "disk_size": "128M", "partitions": 16}
 FIVE_SERVERS = SMALL_CLUSTER | {"servers": 5, "partitions": 64}
 OFFSETS = range(0, 48 * CHUNK_BYTES, CHUNK_BYTES)
 # Lets the disks record that the volume was attached before a crash.
@@ -34,13 +33,31 @@ def kill_second_server(cluster):
     wait_for_server_state(cluster, "server-2", "down")
 
 
-def create_detached_volume(cluster):
-    create_written_volume(cluster, OFFSETS.stop).shutdown()
+def create_written_volume(cluster):
+    """Returns the URI of the volume's second attachment. A first holder verifies every disk."""
+    cluster.create_and_attach_volume(OFFSETS.stop)
     cluster.run_kobalt("volume", "detach", "disk")
+    uri = cluster.attach_volume("disk")
+    handle = connect_nbd(uri)
+    for offset in OFFSETS:
+        write_range(handle, offset, OLD_BLOCK)
+    handle.shutdown()
     cluster.wait_until_healthy()
+    return uri
 
 
-@mark_known_bug("HANG-227")
+def restart_gateway(cluster, uri):
+    """Returns a connection to a holder that verifies no disk."""
+    cluster.kill_processes("gateway-1")
+    cluster.try_start_processes("gateway-1")
+    return wait_for_export(uri)
+
+
+def check_reads_complete(handle, offsets):
+    for offset in offsets:
+        assert read_range(handle, offset, BLOCK_BYTES) == OLD_BLOCK
+
+
 def test_holder_keeps_serving_after_the_second_crash_of_a_machine(start_cluster):
     cluster = start_cluster(**FIVE_SERVERS | {"servers": 3})
     # The first three servers keep listing the partitions that they give to the added ones.
@@ -53,8 +70,7 @@ def test_holder_keeps_serving_after_the_second_crash_of_a_machine(start_cluster)
         cluster.start_processes(name)
         cluster.wait_until_healthy()
 
-    handle = create_written_volume(cluster, OFFSETS.stop)
-    cluster.wait_until_healthy()
+    handle = connect_nbd(create_written_volume(cluster))
     time.sleep(SETTLE_SECONDS)
     kill_second_server(cluster)
     for name in crashing_names:
@@ -63,10 +79,9 @@ def test_holder_keeps_serving_after_the_second_crash_of_a_machine(start_cluster)
     check_reads_complete(handle, OFFSETS)
 
 
-@mark_known_bug("HANG-228")
 def test_holder_keeps_serving_after_a_snapshot_during_a_reboot(start_cluster):
     cluster = start_cluster(**FIVE_SERVERS)
-    handle = create_written_volume(cluster, OFFSETS.stop)
+    handle = connect_nbd(create_written_volume(cluster))
     cluster.run_kobalt("snapshot", "create", "disk@first")
     cluster.wait_until_healthy()
     time.sleep(SETTLE_SECONDS)
@@ -77,35 +92,28 @@ def test_holder_keeps_serving_after_a_snapshot_during_a_reboot(start_cluster):
     check_reads_complete(handle, OFFSETS)
 
 
-@mark_known_bug("HANG-229")
 def test_intact_disk_serves_after_a_clean_shutdown_beside_a_dead_disk(start_cluster):
     cluster = start_cluster(**FIVE_SERVERS | {"disks": 2})
-    create_detached_volume(cluster)
-    shared_offsets = [
-        offset
-        for offset in OFFSETS
-        if {"server-1", "server-2"} < set(cluster.locate_replicas(offset))
-    ]
+    uri = create_written_volume(cluster)
     cluster.run_kobalt("server", "maintenance", "on", 1)
     cluster.stop_processes("server-1")
     dead_path = cluster.get_disk_paths("server-1")[0]
-    os.truncate(dead_path, 0)
+    hidden_path = dead_path.rename(dead_path.with_suffix(".hidden"))
     cluster.start_processes("server-1")
-    time.sleep(STALL_SECONDS)
+    wait_for_disk_state(cluster, cluster.get_disk_paths("server-1")[1], "up")
 
     end_machine(cluster, "server-1", cluster.stop_processes)
     kill_second_server(cluster)
     cluster.start_processes("server-1")
-    handle = connect_nbd(cluster.attach_volume("disk"))
-    stalled_count = count_stalled_reads([handle], shared_offsets)
-    # The chunks of the dead disk have no quorum.
-    check_symptom_absent(stalled_count < len(shared_offsets), "no chunk of the intact disk serves")
+    handle = restart_gateway(cluster, uri)
+    # The chunks of the dead disk have no quorum without it.
+    hidden_path.rename(dead_path)
+    check_reads_complete(handle, OFFSETS)
 
 
-@mark_known_bug("HANG-229")
 def test_late_disk_serves_after_a_clean_shutdown(start_cluster):
     cluster = start_cluster(**FIVE_SERVERS | {"disks": 2})
-    create_detached_volume(cluster)
+    uri = create_written_volume(cluster)
     end_machine(cluster, "server-1", cluster.stop_processes)
     kill_second_server(cluster)
     path = cluster.get_disk_paths("server-1")[0]
@@ -114,16 +122,18 @@ def test_late_disk_serves_after_a_clean_shutdown(start_cluster):
     wait_until(lambda: cluster.list_servers()["server-1"]["incarnation"] > 1, "it has registered")
     hidden_path.rename(path)
     wait_for_disk_state(cluster, path, "up")
-    check_reads_complete(connect_nbd(cluster.attach_volume("disk")), OFFSETS)
+    check_reads_complete(restart_gateway(cluster, uri), OFFSETS)
 
 
-@mark_known_bug("HANG-229")
 def test_servers_that_stopped_cleanly_after_the_monitors_serve_without_a_third(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
-    create_detached_volume(cluster)
+    create_written_volume(cluster)
+    cluster.run_kobalt("volume", "detach", "disk")
+    cluster.wait_until_healthy()
     cluster.stop_processes("monitor-1")
     cluster.stop_processes(*cluster.get_names("server"))
     delete_position_files(cluster)
     cluster.start_processes("monitor-1", "server-2", "server-3")
     wait_for_server_state(cluster, "server-1", "down")
     check_reads_complete(connect_nbd(cluster.attach_volume("disk")), OFFSETS)
+    assert not [each for each in cluster.get_status()["findings"] if each["kind"] in WAIT_KINDS]
