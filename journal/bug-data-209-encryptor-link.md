@@ -16,5 +16,7 @@
 
 **First attempt.** Any record of a kept device skipped the driver's refusal. An independent test, run by a model, ended a second attachment on the
 guest's host, and a forced upload then read plaintext. The check is now skipped only if the record's attachment count is 0 and Cinder has no attachment
-on that host ([DATA-239](bug-data-239-second-users.md) has the test). By reading, a gap remains: while the volume has a reserved attachment, the
-driver cannot tell a copy from that attachment's guest, and does not refuse it.
+on that host ([DATA-239](bug-data-239-second-users.md) has the test).
+
+**Second attempt.** While the volume had a reserved attachment, as in a migration, a copy counted as that attachment's guest. Uploads and downloads
+reach the driver through `_attach_volume`, which now marks their connector (`test_upload_during_a_migration_gets_no_encrypted_device`).

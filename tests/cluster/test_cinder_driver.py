@@ -241,6 +241,16 @@ def test_attachment_that_cinder_has_no_record_of_gets_no_second_user(cluster, dr
     driver.call_method("delete_volume", volume)
 
 
+def test_upload_during_a_migration_gets_no_encrypted_device(cluster, driver):
+    """DATA-209."""
+    volume = make_volume() | {"encryption_key_id": str(uuid.uuid4())}
+    driver.call_method("create_volume", volume)
+    cluster.attach_volume(get_name(volume))
+    migrating = volume | make_attachments({"host": "gateway-1", "mountpoint": "/dev/vdb"}, None)
+    refused = driver.try_method("_attach_volume", None, migrating, {"host": "gateway-1"})
+    assert "is encrypted" in refused["error"]
+
+
 def test_kept_device_with_remaining_attachment_gets_no_second_user(cluster, driver):
     copy_connector = {"host": "gateway-1"}
     guest_connector = copy_connector | {"mountpoint": "/dev/vdb"}

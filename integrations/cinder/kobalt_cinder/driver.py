@@ -22,6 +22,8 @@ FLATTEN_TIMEOUT_SECONDS = 24 * 3600
 # After this time a detach checks again whether its gateway is down.
 DETACH_ATTEMPT_SECONDS = 5
 POOL_EXTRA_SPEC = "kobalt:pool"
+# Marks the connector of an upload or a download.
+COPY_CONNECTOR_KEY = "kobalt_is_copy"
 
 OPTIONS = [
     cfg.StrOpt(
@@ -160,7 +162,7 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
 
     def initialize_connection(self, volume: Any, connector: Connector) -> dict[str, Any]:
         gateway_name = self._get_gateway_name(connector)
-        is_for_guest = any(
+        is_for_guest = COPY_CONNECTOR_KEY not in connector and any(
             not attachment.connector or attachment.connector == connector
             for attachment in volume.volume_attachment
         )
@@ -201,6 +203,13 @@ class KobaltDriver(driver.BaseVD):  # type: ignore[misc]
             self.terminate_connection(volume, None)
         except ApiError as error:
             LOG.warning("%s stays attached: %s", volume.name, error)
+
+    def _attach_volume(
+        self, context: Any, volume: Any, properties: Connector, remote: bool = False
+    ) -> Any:
+        """Without the mark, a copy would count as the guest of any reserved attachment."""
+        connector = properties | {COPY_CONNECTOR_KEY: True}
+        return super()._attach_volume(context, volume, connector, remote)
 
     def _check_device_reusable(self, volume: Any, gateway_name: str, is_for_guest: bool) -> None:
         """Raises unless the device that `gateway_name` already has may get another user."""
