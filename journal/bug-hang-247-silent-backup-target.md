@@ -8,6 +8,8 @@
 - **Fix:** Lists of backups have their own threads, at most four for one target, and end if their client is gone. `PackSlots` has 32 slots for each
   target, and one for each job, because jobs that wait for a stalled partition fill the slots of a healthy target too. A worker offers each target an
   equal share of `--jobs` beyond the common limit.
+- **Templates:** The lock for storing an origin's template also held across targets, so a clone waited for another clone's silent target. It
+  is now for one URL.
 - **Options:** `--jobs` for each target would be simpler, but 100 targets would multiply the threads by 100. With shares, a worker runs at most twice
   `--jobs`, plus one job for each target.
 - **Cost:** A worker's bound on data in memory is 256 MiB for each busy target, not in all. A volume still has one job at a time, so its job for a

@@ -11,6 +11,8 @@
 - **The limit of a cleanup:** It had 5 s, too little for the packs of a large backup. It cannot be unlimited, because it unlinks backups, and a later
   attempt may have reported those. Each renewal of the lease now extends it to 5 s after the request was sent, if the target has answered since the
   last one.
+- **Directories:** A `flock` that a stopped process holds was another wait without an end, and is now polled. A system call on a hung mount
+  still cannot be cancelled.
 - **Cost:** A job that the API cancels stays open until a worker or `backup cancel` has cleaned up.
 - **Tests:** `test_backup_cancellation.py`, `test_job_that_cannot_complete_its_snapshot_can_be_cancelled`,
   `BackupSchedulerTest.CancelledJobGetsAnAttemptToCleanUp` and `RestoreWhoseWorkersHaveAllStoppedLeavesNoVolume`.

@@ -8,6 +8,8 @@
 - **Fix:** The base is the backup whose snapshot's id is closest, and the search ends once no snapshot is closer. A job releases the templates that it
   has stored when it ends. A failed one also finds those of its earlier attempts by the job id in their manifests. Keys that are not `TEMPLATE_ID/ID`
   are ignored.
+- **A similar case:** If the origin was deleted during the upload, the aborted template's packs stayed, since nothing collects that family
+  again. The job now does.
 - **Remains:** If a worker dies during a template's upload and the clone is deleted too, no job knows the origin. The partial upload stays until the
   next backup of the origin or of another clone.
 - **Tests:** `test_backup_bases.py`, and `test_cancellation_cleans_up_after_a_dead_worker`.

@@ -17,6 +17,13 @@ constexpr Duration kCancelledDetachTimeout = std::chrono::seconds(3);
 
 Error make_interruption_error() { return {ErrorCode::kFailedPrecondition, "interrupted"}; }
 
+/// Returns whether another client has been first to attach the volume, or has displaced `request`.
+bool has_other_holder(const proto::AttachVolumeRequest& request, const Error& error) {
+  // The caller's own known_sequence would conflict in every repetition.
+  return error.code == ErrorCode::kInUse || error.code == ErrorCode::kFenced ||
+         (error.code == ErrorCode::kConflict && !request.has_known_sequence());
+}
+
 ClientTuning add_site(ClientTuning tuning, const Session& session) {
   tuning.site = session.get_config().site;
   return tuning;
@@ -218,14 +225,11 @@ Result<void> VolumeAccess::wait_for_holder(const VolumeReference& reference,
     request.set_is_import(true);
     result = use_attachment(
         request, [&](Volume& /*attached*/, const auto& /*info*/) { return poll_while_held(); });
-    const std::optional<ErrorCode> code = get_error_code(result);
     if (takeover == Takeover::kIfInitiallyDetached || interruption_ ||
-        (code && code != ErrorCode::kInUse && code != ErrorCode::kFenced &&
-         code != ErrorCode::kConflict)) {
+        (!result && !has_other_holder(request, result.error()))) {
       break;
     }
-    // Another client has been first to attach the volume, or has displaced this workflow.
-    if (code || ((*volume).*is_pending)()) {
+    if (!result || ((*volume).*is_pending)()) {
       wait_one_interval();
       result = poll_while_held();
     }

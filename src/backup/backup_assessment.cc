@@ -6,8 +6,38 @@
 
 #include "backup/backup_damage.h"
 #include "backup/backup_lifecycle.h"
+#include "backup/task_pipeline.h"
 
 namespace kobalt {
+namespace {
+
+struct FamilyDamage {
+  std::set<BackupId> damaged_ids;
+  /// The templates of the damaged backups, and the users of those that are templates.
+  std::vector<BackupId> related_ids;
+};
+
+FamilyDamage assess_family(const Repository& repository, std::uint64_t family, DamageScope scope) {
+  FamilyDamage damage;
+  const std::vector<StoredBackup> backups =
+      assess_backups(repository, family, &damage.damaged_ids).value_or(std::vector<StoredBackup>());
+  for (const StoredBackup& backup : backups) {
+    if (!damage.damaged_ids.contains(backup.id)) {
+      continue;
+    }
+    if (const Result<BackupId> id = BackupId::parse_text(backup.manifest.template_id())) {
+      damage.related_ids.push_back(*id);
+    }
+    if (backup.manifest.is_template() && scope == DamageScope::kTemplatesAndUsers) {
+      std::ranges::copy(
+          list_template_users(repository, backup.id).value_or(std::vector<BackupId>()),
+          std::back_inserter(damage.related_ids));
+    }
+  }
+  return damage;
+}
+
+}  // namespace
 
 Result<std::vector<StoredBackup>> assess_backups(const Repository& repository, std::uint64_t family,
                                                  std::set<BackupId>* damaged_ids) {
@@ -61,6 +91,29 @@ Result<std::vector<StoredBackup>> assess_backups(const Repository& repository, s
     damaged_ids->merge(unlisted_ids);
   }
   return result.map([&] { return std::move(backups); });
+}
+
+void assess_related_backups(const Repository& repository, std::uint64_t family, DamageScope scope,
+                            std::set<BackupId>& damaged_ids) {
+  std::set<std::uint64_t> known_families{family};
+  std::vector<std::uint64_t> next_families{family};
+  const auto add_damage = [&](FamilyDamage damage) {
+    damaged_ids.merge(damage.damaged_ids);
+    for (const BackupId id : damage.related_ids) {
+      if (known_families.insert(id.family).second) {
+        next_families.push_back(id.family);
+      }
+    }
+    return Result<void>();
+  };
+  while (!next_families.empty()) {
+    std::ignore = process_in_parallel(
+        std::exchange(next_families, {}),
+        [&](std::uint64_t next) {
+          return Result<FamilyDamage>(assess_family(repository, next, scope));
+        },
+        add_damage);
+  }
 }
 
 }  // namespace kobalt

@@ -13,4 +13,16 @@ namespace kobalt {
 Result<std::vector<StoredBackup>> assess_backups(const Repository& repository, std::uint64_t family,
                                                  std::set<BackupId>* damaged_ids = nullptr);
 
+enum class DamageScope : std::uint8_t {
+  /// The families of the damaged backups' templates.
+  kTemplates,
+  /// Also those of all backups that use a damaged template, which may be thousands.
+  kTemplatesAndUsers,
+};
+
+/// Assesses `family`, and then each family of `scope` that may share its damage. It continues after
+/// a family whose assessment fails.
+void assess_related_backups(const Repository& repository, std::uint64_t family, DamageScope scope,
+                            std::set<BackupId>& damaged_ids);
+
 }  // namespace kobalt

@@ -454,6 +454,20 @@ Result<void> check_not_referenced(const Repository& repository, BackupId id) {
       });
 }
 
+Result<std::vector<BackupId>> list_template_users(const Repository& repository, BackupId id) {
+  return repository.get_store()
+      .list_keys(get_pin_prefix(id), ObjectStore::kAllKeys)
+      .map([](const std::vector<std::string>& keys) {
+        std::vector<BackupId> user_ids;
+        for (const std::string& key : keys) {
+          if (const std::optional<Pin> pin = parse_pin(key)) {
+            user_ids.push_back(pin->user_id);
+          }
+        }
+        return user_ids;
+      });
+}
+
 Result<void> unlink_backup(const Repository& repository, BackupId id) {
   return unlink_if_unused(repository, id, [] { return Result<bool>(true); });
 }

@@ -32,6 +32,9 @@ Result<void> verify_records(const Repository& repository, const StoredBackup& ba
 /// Fails with kFailedPrecondition if another backup uses `id` as its template. Reads no manifest.
 Result<void> check_not_referenced(const Repository& repository, BackupId id);
 
+/// Returns the backups that have pinned the template.
+Result<std::vector<BackupId>> list_template_users(const Repository& repository, BackupId id);
+
 /// Ends the listing of a complete or pending backup. collect_garbage frees its space.
 Result<void> unlink_backup(const Repository& repository, BackupId id);
 

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <random>
+#include <thread>
 
 #include "backup/pack_checking_store.h"
 #include "transfer/descriptor_io.h"
@@ -46,9 +47,22 @@ Result<OpenDirectory> open_directory(const OpenDirectory* parent, const Path& na
   return directory;
 }
 
-Result<void> acquire_lock(const OpenDirectory& directory, int operation) {
-  return ::flock(directory.get_number(), operation) == 0 ? Result<void>()
-                                                         : make_file_error("lock", directory.path);
+/// Polls, because the lock's holder may be a stopped process.
+Result<void> acquire_lock(const OpenDirectory& directory, int operation,
+                          const std::function<Result<void>()>& check_cancellation) {
+  constexpr std::chrono::microseconds kFirstDelay(50);
+  constexpr std::chrono::microseconds kMaxDelay(10'000);
+  for (auto delay = kFirstDelay; ::flock(directory.get_number(), operation | LOCK_NB) != 0;
+       delay = std::min(2 * delay, kMaxDelay)) {
+    if (errno != EWOULDBLOCK) {
+      return make_file_error("lock", directory.path);
+    }
+    if (Result<void> active = check_cancellation(); !active) {
+      return active;
+    }
+    std::this_thread::sleep_for(delay);
+  }
+  return {};
 }
 
 Result<void> flush_directory(const OpenDirectory& directory) {
@@ -169,7 +183,7 @@ class DirectoryStore final : public ObjectStore {
   Result<void> create_object(const std::string& key, ByteSpan data) override {
     const Path name = Path(key).filename();
     return open_parent(key, /*may_create=*/true).and_then([&](const OpenDirectory& parent) {
-      return acquire_lock(parent, LOCK_EX).and_then([&]() -> Result<void> {
+      return acquire_lock(parent, LOCK_EX, check_cancellation_).and_then([&]() -> Result<void> {
         if (::faccessat(parent.get_number(), name.c_str(), F_OK, 0) == 0) {
           return {};
         }
@@ -190,7 +204,7 @@ class DirectoryStore final : public ObjectStore {
     return open_parent(key)
         .and_then([&](const OpenDirectory& parent) {
           // readdir has no order, so a deletion waits for the listings instead.
-          return acquire_lock(parent, LOCK_EX).and_then([&]() -> Result<void> {
+          return acquire_lock(parent, LOCK_EX, check_cancellation_).and_then([&]() -> Result<void> {
             if (::unlinkat(parent.get_number(), name.c_str(), 0) != 0) {
               return make_file_error("delete", parent.path / name);
             }
@@ -247,8 +261,8 @@ class DirectoryStore final : public ObjectStore {
   Result<void> append_keys(const OpenDirectory& directory, const std::string& prefix,
                            std::size_t max_count, std::vector<std::string>& keys) const {
     const std::string directory_prefix = prefix.substr(0, prefix.rfind('/') + 1);
-    Result<void> result =
-        check_cancellation_().and_then([&] { return acquire_lock(directory, LOCK_SH); });
+    Result<void> result = check_cancellation_().and_then(
+        [&] { return acquire_lock(directory, LOCK_SH, check_cancellation_); });
     const auto close_stream = [](DIR* stream) { ::closedir(stream); };
     const std::unique_ptr<DIR, decltype(close_stream)> stream(
         ::fdopendir(::fcntl(directory.get_number(), F_DUPFD_CLOEXEC, 0)));
@@ -309,7 +323,9 @@ Result<std::unique_ptr<ObjectStore>> open_directory_store(const ObjectStoreOptio
 
 Result<FileDescriptor> lock_directory(const std::filesystem::path& path) {
   return open_directory(nullptr, path).and_then([](OpenDirectory directory) {
-    return acquire_lock(directory, LOCK_EX).map([&] { return std::move(directory.descriptor); });
+    return acquire_lock(directory, LOCK_EX, [] { return Result<void>(); }).map([&] {
+      return std::move(directory.descriptor);
+    });
   });
 }
 

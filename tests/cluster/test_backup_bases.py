@@ -55,6 +55,19 @@ def test_template_goes_with_a_clone_that_is_deleted_during_its_upload(target, s3
     assert list(s3.objects) == ["repository"]
 
 
+def test_template_goes_with_an_origin_that_is_deleted_during_its_upload(target, s3):
+    contents = create_image_and_clone(target.cluster)
+    with s3.delay_requests("PUT", "packs/") as keys:
+        target.queue_backup("clone")
+        wait_until(lambda: keys, "the job uploads the template")
+        target.cluster.run_kobalt("volume", "delete", "image", "--defer")
+    wait_until(lambda: not list_open_jobs(target.cluster), "the job has ended")
+    (backup_id,) = target.list_ids()
+    target.check_restore(backup_id, contents)
+    target.run_command("delete", backup_id)
+    assert list(s3.objects) == ["repository"]
+
+
 def test_foreign_objects_are_no_pins(target, s3):
     create_image_and_clone(target.cluster)
     backup_id = target.create_backup("clone")["id"]

@@ -1,5 +1,6 @@
 """A cancelled job ends and leaves nothing, and a waiting command or another job does it no harm."""
 
+import fcntl
 import os
 import signal
 import subprocess
@@ -60,6 +61,22 @@ def test_job_on_a_stalled_partition_can_be_cancelled(start_cluster, s3, tmp_path
 
     wait_until(lambda: not list_open_jobs(cluster), "the job has ended")
     assert list(s3.objects) == ["repository"]
+
+
+def test_job_that_waits_for_a_locked_directory_can_be_cancelled(start_cluster, tmp_path):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    target = BackupTarget(cluster, tmp_path)
+    cluster.create_volume("vm", MIB)
+    family = target.create_backup("vm")["id"].split("-")[0]
+    descriptor = os.open(target.path / "backups" / family, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        job_id = target.queue_backup("vm")
+        wait_until(lambda: len(cluster.query_json("snapshot", "list", "vm")) == 2, "the job runs")
+        cluster.run_kobalt("backup", "cancel", job_id)
+        wait_until(lambda: not list_open_jobs(cluster), "the job has ended")
+    finally:
+        os.close(descriptor)
 
 
 def test_cancellation_cleans_up_after_a_dead_worker(target, s3):

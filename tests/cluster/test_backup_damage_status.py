@@ -1,7 +1,14 @@
 """A damaged backup leaves the status, whichever job has found the damage."""
 
 import pytest
-from backup_support import SMALL_CLUSTER, TARGET, BackupTarget, SteppedPolicy, get_json_error
+from backup_support import (
+    SMALL_CLUSTER,
+    TARGET,
+    BackupTarget,
+    SteppedPolicy,
+    flip_bit,
+    get_json_error,
+)
 from dev_cluster import MIB
 from test_backups import ModelVolume
 
@@ -45,3 +52,20 @@ def test_policy_reports_the_damaged_backup_of_a_command(target):
 
     assert target.list_ids() == [latest_id]
     assert get_command_state(target)["id"] is None
+
+
+@pytest.mark.parametrize("verified_name", ["image", "vm-1"])
+def test_damage_of_a_template_is_reported_for_every_volume_that_needs_it(target, verified_name):
+    image = ModelVolume.create_random(target.cluster, "image", MIB)
+    ModelVolume.create_random(target.cluster, "other", MIB)
+    snapshot = image.take_snapshot()
+    for name in ("vm-1", "vm-2"):
+        image.create_clone(snapshot, name)
+    ids = {name: target.create_backup(name)["id"] for name in ("image", "vm-1", "vm-2", "other")}
+    flip_bit(target.list_packs(ids["image"])[0])
+
+    get_json_error(target.cluster, "backup", "verify", ids[verified_name], "--from", TARGET)
+
+    assert target.list_ids() == [ids["other"]]
+    volumes = target.cluster.query_json("backup", "status")["volumes"]
+    assert [volume["volume"] for volume in volumes if volume["id"]] == ["other"]

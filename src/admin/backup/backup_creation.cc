@@ -183,13 +183,6 @@ Result<void> unlink_group_backups(BackupAttempt& attempt, const Repository& repo
   });
 }
 
-/// Releases the templates of this attempt that no backup has come to use.
-void release_templates(BackupAttempt& attempt, const Repository& repository) {
-  for (const BackupId id : attempt.get_template_ids()) {
-    std::ignore = attempt.run_blocking([&] { return release_template(repository, id); });
-  }
-}
-
 /// Releases the unused templates of earlier attempts, and locks the origins in whose families those
 /// may have left pending ones.
 void release_earlier_templates(BackupAttempt& attempt, const Repository& repository) {
@@ -220,6 +213,24 @@ void release_earlier_templates(BackupAttempt& attempt, const Repository& reposit
   }
 }
 
+/// Releases the job's templates that no backup has come to use. Then removes the pending backups of
+/// the locked origins, and of `volume_ids`.
+void remove_unused_objects(BackupAttempt& attempt, const Repository& repository,
+                           std::set<VolumeId> volume_ids) {
+  for (const BackupId id : attempt.get_template_ids()) {
+    std::ignore = attempt.run_blocking([&] { return release_template(repository, id); });
+  }
+  if (attempt.get_job().attempt() > 1) {
+    release_earlier_templates(attempt, repository);
+  }
+  volume_ids.insert(attempt.get_locked_origin_ids().begin(), attempt.get_locked_origin_ids().end());
+  for (const VolumeId volume_id : volume_ids) {
+    const std::uint64_t family =
+        repository.derive_family(attempt.get_session().get_config().cluster_id, volume_id);
+    std::ignore = attempt.run_blocking([&] { return remove_pending_backups(repository, family); });
+  }
+}
+
 }  // namespace
 
 Result<void> run_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome& outcome) {
@@ -242,7 +253,7 @@ Result<void> run_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome
     });
   }
   if (result) {
-    release_templates(attempt, *repository);
+    remove_unused_objects(attempt, *repository, {});
   }
   // An earlier attempt may have stored snapshots that another job has deleted since.
   if (result && job.volumes_size() > 1 && job.attempt() > 1) {
@@ -284,16 +295,7 @@ void clean_up_backup_creation(BackupAttempt& attempt, proto::BackupJobOutcome& o
       volume_ids.insert(member.volume_id());
     }
   }
-  release_templates(attempt, *repository);
-  if (job.attempt() > 1) {
-    release_earlier_templates(attempt, *repository);
-  }
-  volume_ids.insert(attempt.get_locked_origin_ids().begin(), attempt.get_locked_origin_ids().end());
-  for (const VolumeId volume_id : volume_ids) {
-    const std::uint64_t family =
-        repository->derive_family(session.get_config().cluster_id, volume_id);
-    std::ignore = attempt.run_blocking([&] { return remove_pending_backups(*repository, family); });
-  }
+  remove_unused_objects(attempt, *repository, std::move(volume_ids));
 }
 
 }  // namespace kobalt

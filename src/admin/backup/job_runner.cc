@@ -42,13 +42,18 @@ bool is_retryable(const Error& error) {
          error.code == ErrorCode::kFenced;
 }
 
-/// Returns `damage`, and ends the listing of the family's damaged backups. A concurrent deletion is
+/// Returns `damage`, and ends the listing of the backups that share it. A concurrent deletion is
 /// no damage, and fails with kNotFound instead.
 Result<void> report_damage(BackupAttempt& attempt, const Repository& repository,
                            const std::string& id, const Error& damage) {
   return read_listed_backup(repository, id)
       .and_then([&](const StoredBackup& backup) -> Result<void> {
-        std::ignore = assess_backups(repository, backup.id.family, &attempt.get_damaged_ids());
+        // Whoever waits for a restore needs its error soon.
+        const bool is_restore = attempt.get_job().kind() == proto::BACKUP_JOB_RESTORE;
+        assess_related_backups(
+            repository, backup.id.family,
+            is_restore ? DamageScope::kTemplates : DamageScope::kTemplatesAndUsers,
+            attempt.get_damaged_ids());
         return tl::unexpected(damage);
       });
 }

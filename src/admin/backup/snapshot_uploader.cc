@@ -92,9 +92,16 @@ Result<StoredBackup> SnapshotUploader::store_backup(const VolumeReference& volum
   has_found_damage_ = true;
   const std::uint64_t family =
       repository_.derive_family(session.get_config().cluster_id, volume.volume_id);
-  std::ignore = attempt_.run_blocking(
-      [&] { return assess_backups(repository_, family, &attempt_.get_damaged_ids()); });
+  record_damage(family);
   return retry_on_conflict(store_once);
+}
+
+void SnapshotUploader::record_damage(std::uint64_t family) {
+  std::ignore = attempt_.run_blocking([&] {
+    assess_related_backups(repository_, family, DamageScope::kTemplates,
+                           attempt_.get_damaged_ids());
+    return Result<void>();
+  });
 }
 
 Result<SnapshotUploader::UploadPlan> SnapshotUploader::plan_upload(
@@ -288,6 +295,10 @@ Result<std::optional<StoredBackup>> SnapshotUploader::obtain_template(const prot
   if (!plan || plan->result) {
     return plan.map([](const UploadPlan& found) { return found.result; });
   }
+  // The origin's own backups may need the objects that its template has lost.
+  if (has_damaged_base_) {
+    record_damage(plan->family);
+  }
   std::optional<StoredBackup> stored;
   const auto store_template = [&]() -> Result<void> {
     // The origin may have been hidden or trashed during the wait for its lock, or before the
@@ -305,7 +316,13 @@ Result<std::optional<StoredBackup>> SnapshotUploader::obtain_template(const prot
         stored = std::move(backup);
       });
     });
-    return get_error_code(executed) == ErrorCode::kNotFound ? Result<void>() : executed;
+    const std::optional<ErrorCode> code = get_error_code(executed);
+    // No later job collects the aborted upload if the origin is gone.
+    if (plan && (code == ErrorCode::kConflict || code == ErrorCode::kNotFound)) {
+      std::ignore =
+          attempt_.run_blocking([&] { return collect_garbage(repository_, plan->family); });
+    }
+    return code == ErrorCode::kNotFound ? Result<void>() : executed;
   };
   return attempt_.use_origin_lock(origin.volume_id(), store_template).map([&] { return stored; });
 }

@@ -50,6 +50,8 @@ class SnapshotUploader {
   /// Returns the blocks that `backup` has lost. Fails with kCorrupted if it cannot be a base.
   Result<std::vector<ByteRange>> find_lost_ranges(const StoredBackup& backup,
                                                   bool has_damage_record);
+  /// Ends the listing of the damaged backups of `family`, and of its templates' families.
+  void record_damage(std::uint64_t family);
   Result<StoredBackup> execute_plan(UploadPlan plan);
   /// For the threads of run_blocking. Fails with kConflict if a snapshot of the plan was altered or
   /// deleted meanwhile.

@@ -173,7 +173,7 @@ void clear_backup_ids(ChangeDraft& draft, const proto::BackupJob& job,
   const auto clear_volume = [&](VolumeId volume_id) {
     const proto::VolumeRecord* found = draft.find_volume(volume_id);
     if (found == nullptr || std::ranges::none_of(found->backups(), is_lost)) {
-      return false;
+      return;
     }
     proto::VolumeRecord volume = *found;
     for (proto::VolumeBackupState& state : *volume.mutable_backups()) {
@@ -183,18 +183,21 @@ void clear_backup_ids(ChangeDraft& draft, const proto::BackupJob& job,
       }
     }
     draft.put_volume(std::move(volume));
-    return true;
   };
-  if (job.kind() == proto::BACKUP_JOB_CREATE) {
-    for (const proto::BackupJobVolume& member : job.volumes()) {
-      clear_volume(member.volume_id());
+  if (job.kind() != proto::BACKUP_JOB_CREATE) {
+    // An id does not name its volume.
+    for (const auto& entry : draft.get_state().get_volumes()) {
+      clear_volume(entry.first);
     }
     return;
   }
-  // An id does not name its volume, but `ids` are of one family, which at most one volume has.
-  for (const auto& entry : draft.get_state().get_volumes()) {
-    if (clear_volume(entry.first)) {
-      return;
+  for (const proto::BackupJobVolume& member : job.volumes()) {
+    clear_volume(member.volume_id());
+    if (const proto::VolumeRecord* volume = draft.find_volume(member.volume_id())) {
+      const auto origins = volume->origins();
+      for (const proto::Origin& origin : origins) {
+        clear_volume(origin.volume_id());
+      }
     }
   }
 }
@@ -317,6 +320,15 @@ void erase_backup_job(ChangeDraft& draft, std::uint64_t job_id) {
 const proto::BackupPolicy* find_backup_policy(const ChangeDraft& draft, const std::string& name) {
   const proto::BackupRecord* record = draft.find_backup_record(get_policy_key(name));
   return record == nullptr ? nullptr : &record->policy();
+}
+
+bool have_same_location(const ChangeDraft& draft, const std::string& left_name,
+                        const std::string& right_name) {
+  const auto get_location = [&](const std::string& name) {
+    const proto::BackupRecord* record = draft.find_backup_record(get_target_key(name));
+    return record == nullptr ? "" : record->target().endpoint() + " " + record->target().url();
+  };
+  return get_location(left_name) == get_location(right_name);
 }
 
 const proto::BackupJob* find_open_restore(const ChangeDraft& draft, const std::string& backup_id) {

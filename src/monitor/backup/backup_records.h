@@ -34,6 +34,9 @@ void erase_backup_job(ChangeDraft& draft, std::uint64_t job_id);
 
 /// Returns null if there is none.
 const proto::BackupPolicy* find_backup_policy(const ChangeDraft& draft, const std::string& name);
+/// Returns whether the two targets have the same URL on the same server.
+bool have_same_location(const ChangeDraft& draft, const std::string& left_name,
+                        const std::string& right_name);
 /// Returns an unfinished restore of the backup, or null.
 const proto::BackupJob* find_open_restore(const ChangeDraft& draft, const std::string& backup_id);
 

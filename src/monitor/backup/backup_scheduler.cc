@@ -272,7 +272,7 @@ Result<proto::BackupJob> BackupScheduler::apply_report(ChangeDraft& draft,
                       format_job_id(report.job_id()));
   }
   if (!report.has_outcome()) {
-    return renew_lease(report).map([&] { return *job; });
+    return renew_lease(draft, report).map([&] { return *job; });
   }
   const bool has_failed = report.outcome().error_code() != 0;
   if (!has_failed && job->kind() == proto::BACKUP_JOB_CREATE &&
@@ -299,7 +299,8 @@ Result<proto::BackupJob> BackupScheduler::apply_report(ChangeDraft& draft,
   return job;
 }
 
-Result<void> BackupScheduler::renew_lease(const proto::BackupJobReport& report) {
+Result<void> BackupScheduler::renew_lease(const ChangeDraft& draft,
+                                          const proto::BackupJobReport& report) {
   JobLease& own = leases_.at(report.job_id());
   own.expiry_time = loop_.get_time() + kBackupLeaseTimeout;
   std::set<VolumeId> origin_ids(report.origin_volume_ids().begin(),
@@ -310,7 +311,8 @@ Result<void> BackupScheduler::renew_lease(const proto::BackupJobReport& report) 
       // it is storing. A job then waits only for origins of what it has locked.
       if (job_id != report.job_id() && has_valid_lease(job_id) &&
           !own.origin_ids.contains(origin_id) &&
-          (lease.origin_ids.contains(origin_id) || lease.volume_ids == std::set{origin_id})) {
+          (lease.origin_ids.contains(origin_id) || lease.volume_ids == std::set{origin_id}) &&
+          have_same_location(draft, own.target_name, lease.target_name)) {
         return make_error(ErrorCode::kInUse, "job {} uses volume_id={}", format_job_id(job_id),
                           origin_id);
       }
@@ -394,6 +396,7 @@ proto::BackupJob BackupScheduler::finish_job(ChangeDraft& draft, proto::BackupJo
 
 void BackupScheduler::grant_lease(const proto::BackupJob& job) {
   JobLease& lease = leases_[job.job_id()] = {loop_.get_time() + kBackupLeaseTimeout};
+  lease.target_name = job.target_name();
   lease.policy_name = job.policy_name();
   for (const proto::BackupJobVolume& volume : job.volumes()) {
     lease.volume_ids.insert(volume.volume_id());

@@ -38,6 +38,7 @@ class BackupScheduler {
     std::set<VolumeId> volume_ids;
     /// See BackupJobReport.origin_volume_ids.
     std::set<VolumeId> origin_ids;
+    std::string target_name;
     std::string policy_name;
     /// The backups that the job may delete.
     std::set<std::string> expired_backup_ids;
@@ -56,7 +57,7 @@ class BackupScheduler {
   proto::BackupJob start_attempt(ChangeDraft& draft, proto::BackupJob job,
                                  const std::string& worker_name);
   Result<proto::BackupJob> apply_report(ChangeDraft& draft, const proto::BackupJobReport& report);
-  Result<void> renew_lease(const proto::BackupJobReport& report);
+  Result<void> renew_lease(const ChangeDraft& draft, const proto::BackupJobReport& report);
   /// Protects the backups that are being restored, and all if the job's policy was deleted.
   void grant_expiry(const ChangeDraft& draft, const proto::BackupJob& job,
                     const proto::BackupExpiry& expiry, proto::BackupReply& reply);

@@ -22,6 +22,7 @@ class BackupSchedulerTest : public CatalogFixture {
     for (const char* name : {"offsite", "nas"}) {
       proto::BackupCommand command;
       command.mutable_add_target()->set_name(name);
+      command.mutable_add_target()->set_url(fmt::format("file:///{}", name));
       commit_command(command);
     }
   }
@@ -133,6 +134,23 @@ TEST_F(BackupSchedulerTest, FullWorkerGetsJobsWithinTheShareOfATarget) {
   claim.set_max_count(0);
   claim.mutable_offers()->mutable_targets()->at("nas").set_reserved_count(1);
   EXPECT_THAT(claim_jobs(claim), ElementsAre(2));
+}
+
+TEST_F(BackupSchedulerTest, OriginIsLockedOnlyForItsTarget) {
+  ASSERT_TRUE(commit_creation("vm-3"));
+  commit_command(make_submission(1, {"vm-1"}));
+  commit_command(make_submission(2, {"vm-2"}));
+  commit_command(make_submission(3, {"vm-3"}, "nas"));
+  claim_jobs();
+  const auto lock_origin = [&](std::uint64_t job_id) {
+    proto::BackupCommand command;
+    command.mutable_report_job()->set_job_id(job_id);
+    command.mutable_report_job()->set_attempt(1);
+    command.mutable_report_job()->add_origin_volume_ids(state.get_volume_ids().at("vm-1"));
+    return commit_edit([&](ChangeDraft& draft) { return backups.apply_command(draft, command); });
+  };
+  EXPECT_EQ(get_error_code(lock_origin(2)), ErrorCode::kInUse);
+  EXPECT_TRUE(lock_origin(3));
 }
 
 TEST_F(BackupSchedulerTest, WorkerWithoutAccessGetsAJobOnlyIfNoneHasMore) {
