@@ -10,7 +10,7 @@
   that still needs free space to catch up, as it does after any missed write.
 - **Test.** `test_replica_catches_up_after_partial_discards_have_used_their_reserve`.
 
-## Open: servers with several disks
+## Servers with several disks
 
 - **Found by** an independent test of that fix, run by a model. With two disks per server, the catch-up failed in 1 of 2 runs,
   and two more runs stayed degraded after the fill alone.
@@ -19,7 +19,13 @@
 - **Cause.** Each server divides its partitions among its disks in its own way, and the limits apply per disk. Two replicas can
   acknowledge writes for which the third one's disk has no room: in one run, that server's disks ended at 90.0 and 93.6%. A server
   starts to balance only when a disk exceeds the mean by 4%, and a move cannot fill its target over 92%.
-- **Why it stays open.** No limit for repair covers every division. The server would have to move partitions into a disk's reserve,
-  which seals and overwrites need, and a partition does not vote at the end of such a move, even while another replica is down.
-  That has not been tried.
-- **Test.** `test_server_with_two_disks_catches_up_on_a_full_cluster` is expected to fail.
+- **Fix.** While a repair fails for lack of space, the server evens out any difference between its disks, and such a move may fill its
+  target to the repair's limit. Seals and overwrites keep the reserve above that.
+- **Test.** `test_server_equalizes_its_full_disks_to_catch_up`. Without the fix it failed in 2 of 2 runs, with disks at 91.0 and 93.8%.
+
+## Open: more data than one server may hold
+
+If the two running replicas also divide their partitions differently, each stores some writes that the other refuses. Guests that keep
+writing after `ENOSPC` can thus bring the sum of both above 93.7% of a server, where a fetch of 64 blocks no longer fits on a disk of 128 MiB.
+With the fix, `test_server_with_two_disks_catches_up_on_a_full_cluster` failed in 2 of 6 runs. In the one that was examined, the disks were equal
+within 0.1%, and one partition of 1,024 remained. A higher limit for repair would take the space that discards need to free the cluster.

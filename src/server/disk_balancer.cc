@@ -121,10 +121,12 @@ void DiskBalancer::plan_moves() {
     delete_empty_copies(*disk);
   }
   conditions_.are_loads_changing = !conditions_.is_running && !context_.partitions.is_settled();
+  conditions_.is_repair_blocked = !scheduler_.get_problem().empty();
   const std::vector<DiskLoad> loads =
       assignment.compute_loads(context_.partitions.get_partitions());
   const std::vector<LocalMove> moves = plan_local_moves(loads, conditions_);
-  std::vector<std::uint64_t> summary{moves.size(), impaired_server_ids_.empty() ? 0U : 1U};
+  std::vector<std::uint64_t> summary{moves.size(), impaired_server_ids_.empty() ? 0U : 1U,
+                                     conditions_.is_repair_blocked ? 1U : 0U};
   for (const DiskLoad& load : loads) {
     summary.push_back(kFillStepCount * load.space.used_bytes / load.space.capacity_bytes);
     if (load.space.is_fuller_than(kAlertFill)) {
@@ -281,7 +283,8 @@ void DiskBalancer::begin_move() {
   context_.assignment.begin_move(batch_->partition_ids, *batch_->source, *batch_->target);
   batch_->copier = std::make_unique<PartitionCopier>(
       context_.background, batch_->source->get_store(), batch_->target->get_store(),
-      batch_->partition_ids, std::bind_front(fetch_intact_extent, std::cref(context_)));
+      batch_->partition_ids, std::bind_front(fetch_intact_extent, std::cref(context_)),
+      batch_->limits.uses_reserve ? SpacePolicy::kUseCatchUpReserve : SpacePolicy::kKeepReserve);
   copy_differences();
 }
 

@@ -17,6 +17,12 @@ constexpr double kStartCountSpread = 0.25;
 /// A disk that is this full is relieved without waiting for moves between servers.
 constexpr double kUrgentFill = 0.75;
 constexpr double kMaxDrainTargetFill = 0.9;
+/// Anything below twice the excess reduces the difference between the two disks.
+constexpr double kMaxMoveFactor = 1.25;
+/// A disk that refuses a repair is fuller than this.
+constexpr double kMinBlockedFill = 0.9;
+/// The limit of SpacePolicy::kUseCatchUpReserve.
+constexpr double kMaxRepairFill = 0.938;
 
 /// The extremes of one quantity per byte of capacity, among the disks that are not draining.
 struct Distribution {
@@ -75,13 +81,22 @@ std::vector<LocalMove> plan_local_moves(std::span<const DiskLoad> loads,
       compute_distribution(loads, [](const DiskLoad& load) { return load.space.used_bytes; });
   const Distribution count =
       compute_distribution(loads, [](const DiskLoad& load) { return load.partition_count; });
+  const auto get_room = [&](double max_fill) {
+    return std::max(max_fill - fill.lowest, 0.0) * loads[fill.lowest_index].space.capacity_bytes;
+  };
   for (std::size_t index = 0; index < loads.size() && conditions.must_drain; ++index) {
     if (loads[index].is_draining && loads[index].partition_count > 0) {
-      const double room_bytes = std::max(kMaxDrainTargetFill - fill.lowest, 0.0) *
-                                loads[fill.lowest_index].space.capacity_bytes;
-      moves.push_back({index, fill.lowest_index, static_cast<std::uint64_t>(room_bytes),
+      moves.push_back({index, fill.lowest_index,
+                       static_cast<std::uint64_t>(get_room(kMaxDrainTargetFill)),
                        loads[index].partition_count});
     }
+  }
+  // The other replicas divide the same data differently, so it may fit only on equally full disks.
+  if (conditions.is_repair_blocked && fill.highest > kMinBlockedFill && fill.excess > 0) {
+    const double max_bytes = std::min(kMaxMoveFactor * fill.excess, get_room(kMaxRepairFill));
+    moves.push_back(
+        {fill.highest_index, fill.lowest_index, static_cast<std::uint64_t>(max_bytes), 0, true});
+    return moves;
   }
   const bool should_start =
       (fill.highest > kMinStartFill && fill.highest > fill.mean * (1 + 2 * kTolerance)) ||
@@ -92,9 +107,8 @@ std::vector<LocalMove> plan_local_moves(std::span<const DiskLoad> loads,
     return moves;
   }
   if (fill.highest > fill.mean * (1 + kTolerance)) {
-    // Anything below twice the excess reduces the difference between the two disks.
-    moves.push_back(
-        {fill.highest_index, fill.lowest_index, static_cast<std::uint64_t>(1.25 * fill.excess), 0});
+    moves.push_back({fill.highest_index, fill.lowest_index,
+                     static_cast<std::uint64_t>(kMaxMoveFactor * fill.excess), 0});
   }
   if (count.highest > count.mean * (1 + kTolerance) && count.excess >= 1) {
     moves.push_back(

@@ -29,6 +29,8 @@ struct LocalMove {
   std::uint64_t max_bytes = 0;
   /// Partitions without data, which decide where later data goes.
   std::size_t max_empty_count = 0;
+  /// The target may be filled as far as a replica's repair would fill it.
+  bool uses_reserve = false;
 
   friend bool operator==(const LocalMove&, const LocalMove&) = default;
 };
@@ -40,6 +42,8 @@ struct BalanceConditions {
   bool is_running = false;
   /// Partitions are moving between servers, which changes the loads anyway.
   bool are_loads_changing = false;
+  /// A repair has recently failed for lack of space.
+  bool is_repair_blocked = false;
 };
 
 /// Returns the moves to try, the most urgent first.

@@ -38,6 +38,13 @@ TEST(DiskLoadTest, DrainingDiskIsNoTargetAndEmptiesOnlyOnRequest) {
   EXPECT_THAT(plan_local_moves(loads, {.must_drain = true}), IsEmpty());
 }
 
+TEST(DiskLoadTest, BlockedRepairEqualizesFullDisksIntoTheReserve) {
+  const std::vector loads{make_load(960, 100), make_load(944, 100)};
+  EXPECT_THAT(plan_local_moves(loads, {}), IsEmpty());
+  EXPECT_THAT(plan_local_moves(loads, {.is_repair_blocked = true}),
+              ElementsAre(LocalMove{0, 1, 10, 0, true}));
+}
+
 /// A server of ten disks whose partitions have equal sizes.
 class ModelServer {
  public:

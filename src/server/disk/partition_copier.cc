@@ -184,7 +184,7 @@ void PartitionCopier::copy_next_pieces() {
     const auto& [partition_id, key] = remaining_chunks_.back();
     const Version seal = source_layers_.front().seal;
     target_.adopt_seal(
-        partition_id, key, seal, std::move(source_layers_), SpacePolicy::kKeepReserve,
+        partition_id, key, seal, std::move(source_layers_), space_policy_,
         lifetime_.guard([this](const Result<void>& result) { finish_chunk(result); }));
   } else {
     finish_chunk({});
@@ -249,8 +249,8 @@ void PartitionCopier::store_piece(ChunkFragment blocks, Callback<void> callback)
 
 void PartitionCopier::store_fragment(ChunkFragment blocks, Callback<void> callback) {
   const auto& [partition_id, key] = remaining_chunks_.back();
-  target_.merge_fragment(partition_id, key, std::move(blocks), SpacePolicy::kKeepReserve,
-                         kBackgroundIo, std::move(callback));
+  target_.merge_fragment(partition_id, key, std::move(blocks), space_policy_, kBackgroundIo,
+                         std::move(callback));
 }
 
 void PartitionCopier::finish_chunk(const Result<void>& result) {

@@ -24,12 +24,14 @@ class PartitionCopier {
 
   /// The stores and the scheduler outlive the copier.
   PartitionCopier(BackgroundScheduler& scheduler, DiskStore& source, DiskStore& target,
-                  std::vector<PartitionId> partition_ids, ExtentFetcher fetch_extent)
+                  std::vector<PartitionId> partition_ids, ExtentFetcher fetch_extent,
+                  SpacePolicy space_policy)
       : scheduler_(scheduler),
         source_(source),
         target_(target),
         partition_ids_(std::move(partition_ids)),
-        fetch_extent_(std::move(fetch_extent)) {}
+        fetch_extent_(std::move(fetch_extent)),
+        space_policy_(space_policy) {}
 
   /// Copies the chunks that differ, and returns how many blocks that took. It skips a chunk that a
   /// seal changes meanwhile. After a lost slot, or an unknown block that cannot be fetched, it
@@ -71,6 +73,7 @@ class PartitionCopier {
   DiskStore& target_;
   std::vector<PartitionId> partition_ids_;
   ExtentFetcher fetch_extent_;
+  SpacePolicy space_policy_;
 
   absl::btree_set<PartitionId> damaged_partitions_;
   Callback<std::uint64_t> callback_;
