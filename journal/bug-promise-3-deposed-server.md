@@ -40,4 +40,4 @@ is near that case. Two ways to use it were examined, and neither was implemented
 | Skip A's copy | It may have the only good copy of a block that is damaged on the survivor. The plan may also need A, which then deletes the second copy of a partition before the rebuild has read the first. |
 | The survivor seals the chunks in which A has higher versions of a fenced generation | It gives up no acknowledged data. But only clients issue seals in the model-checked rules, and it needs a comparison after every replacement. It does not help until the volume has been attached again. |
 
-**Closed** by [rule R13](bug-data-92-accept-loss-forks-volume.md). A retained copy is not merged beside a replica that has been complete since it left. That the write is stored is a documented limit.
+**Closed** by [rule R13](bug-data-92-accept-loss-forks-volume.md). A retained copy is not merged beside a replica that has been complete since it left. That the write is stored was later [bounded](bug-promise-86-deposed-server-stores-writes.md).

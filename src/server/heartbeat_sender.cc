@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <functional>
 
 #include "base/map_lookup.h"
@@ -31,8 +32,21 @@ HeartbeatSender::HeartbeatSender(const ReplicaContext& context, Components compo
       components_(components),
       refusal_handler_(std::move(refusal_handler)),
       last_reply_time_(context.loop.get_time()),
-      timer_(context.loop) {
+      timer_(context.loop),
+      silence_timer_(context.loop) {
   timer_.start({}, [this] { send_heartbeat(); });
+  restart_silence_timer();
+}
+
+void HeartbeatSender::restart_silence_timer() {
+  context_.peers.set_may_be_replaced(false);
+  const Duration timeout = std::max(context_.options.rebuild_delay / 2,
+                                    kAbsenceIntervalCount * context_.options.heartbeat_interval);
+  silence_timer_.start(timeout, [this] {
+    context_.peers.set_may_be_replaced(true);
+    // Each comparison finds its source unreachable, or brings the source's epoch.
+    components_.scheduler.request_full_comparison();
+  });
 }
 
 void HeartbeatSender::expedite_heartbeat(Task done) {
@@ -147,6 +161,7 @@ proto::HeartbeatRequest HeartbeatSender::build_request() {
 }
 
 void HeartbeatSender::handle_reply(const proto::HeartbeatReply& reply) {
+  restart_silence_timer();
   if (reply.has_update()) {
     // After an error the next heartbeat states what the server lacks.
     if (context_.view.apply_update(reply.update()) && reply.update().generations().is_partial()) {

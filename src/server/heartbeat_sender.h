@@ -40,6 +40,8 @@ class HeartbeatSender {
   void send_heartbeat();
   [[nodiscard]] proto::HeartbeatRequest build_request();
   void save_known_state();
+  /// Sets PeerPool::may_be_replaced unless a reply arrives in time.
+  void restart_silence_timer();
   void handle_reply(const proto::HeartbeatReply& reply);
 
   const ReplicaContext& context_;
@@ -59,6 +61,7 @@ class HeartbeatSender {
   std::deque<Task> waiters_;
   TimePoint last_reply_time_;
   Timer timer_;
+  Timer silence_timer_;
 };
 
 }  // namespace kobalt

@@ -279,6 +279,7 @@ Result<void> run_server(Arguments arguments) {
   const std::optional<NamespaceIdFile> namespace_file = configure_runtime_files(*config, options);
   options.machine_id =
       build_machine_id(namespace_file ? namespace_file->get_id() : read_network_namespace_id());
+  options.rebuild_delay = config->rebuild_delay;
   options.trusts_flushes = config->trusts_flushes;
   options.has_spare_cores =
       std::bind_front(&SpareCoreDetector::has_spare_cores,

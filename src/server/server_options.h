@@ -82,6 +82,8 @@ struct ServerOptions {
   /// For each of `disk_paths`. Added and removed disks do not change the sums of their memory.
   StoreOptions store;
   Duration heartbeat_interval = std::chrono::milliseconds(500);
+  /// See MonitorOptions. It bounds the time for which a server that is cut off stores writes.
+  Duration rebuild_delay = kDefaultRebuildDelay;
   /// The shortest interval between two comparisons of every partition with its other members.
   Duration comparison_interval = std::chrono::seconds(60);
   /// The time over which the background scrub reads every block once.

@@ -1,4 +1,4 @@
-"""A write of an outdated epoch that only a replaced, cut-off server has stored."""
+"""Writes that reach only a replaced, cut-off server."""
 
 import os
 
@@ -30,12 +30,31 @@ def write_to_deposed_server(cluster):
     cluster.wait_until_healthy()
     deposed_name = cluster.locate_replicas(0)[0]
     cluster.isolate_processes("gateway-1", deposed_name)
-    cluster.wait_until_replaced(deposed_name)
+    # The server stores a write only until half of the rebuild delay has passed.
     cookie = start_write(isolated, 0, NEW_BLOCK)
+    cluster.wait_until_replaced(deposed_name)
     assert not is_completed(isolated, cookie, STALL_SECONDS)
     current = connect_nbd(cluster.attach_volume("disk", "--force", *SECOND_GATEWAY))
     assert read_range(current, 0, BLOCK_BYTES) == OLD_BLOCK
     return isolated, cookie, current
+
+
+def test_write_of_an_outdated_epoch_is_not_stored(start_cluster):
+    cluster = start_cluster(servers=4, disks=1, disk_size="64M", partitions=1, rebuild_delay="14s")
+    cluster.assign_group_ids()
+    handle = connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES))
+    write_range(handle, 0, OLD_BLOCK)
+    cluster.wait_until_healthy()
+    deposed_name = cluster.locate_replicas(0)[0]
+    cluster.isolate_processes("gateway-1", deposed_name)
+    cluster.wait_until_replaced(deposed_name)
+    cookie = start_write(handle, 0, NEW_BLOCK)
+    assert not is_completed(handle, cookie, STALL_SECONDS)
+    contents = cluster.get_disk_paths(deposed_name)[0].read_bytes()
+    assert (OLD_BLOCK in contents, NEW_BLOCK in contents) == (True, False)
+    cluster.restore_connectivity()
+    assert is_completed(handle, cookie, TIMEOUT_SECONDS)
+    assert read_range(handle, 0, BLOCK_BYTES) == NEW_BLOCK
 
 
 def test_write_is_neither_acknowledged_nor_read_after_the_server_returns(start_cluster):

@@ -60,6 +60,39 @@ void isolate_client_with_deposed_server(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+void refuse_writes_on_deposed_server(Scheduler& scheduler) {
+  Parameters parameters = generate_one_partition_parameters(scheduler, 4);
+  parameters.monitor.rebuild_delay = parameters.server.rebuild_delay = 20s;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  const ClientNode& client = *get_first_volume(simulation).current_node;
+  const ServerNode& deposed = *shuffle_replicas(simulation)[0];
+  simulation.environment.network.set_host_isolated(client.get_host(), true);
+  simulation.environment.network.set_host_isolated(deposed.get_host(), true);
+  set_separated(simulation, client, deposed, false);
+  wait_until_replaced(simulation, deposed);
+  const std::uint64_t write_count = deposed.find_context()->counters.write_count();
+  enqueue_cover(simulation, OperationKind::kWrite);
+  require_stall(simulation, 10s);
+  require_condition(deposed.find_context()->counters.write_count() == write_count,
+                    "a deposed server stores no write");
+  simulation.require_convergence();
+}
+
+/// Two replicas that reach each other need neither the third one nor the monitors.
+void write_without_monitors_and_one_replica(Scheduler& scheduler) {
+  Parameters parameters = generate_one_partition_parameters(scheduler, 4);
+  parameters.monitor.rebuild_delay = parameters.server.rebuild_delay = 4s;
+  Simulation simulation(scheduler, parameters);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  ServerNode& server = *shuffle_replicas(simulation)[0];
+  std::ranges::for_each(simulation.cluster.get_monitors(), &Node::crash_process);
+  server.crash_process();
+  scheduler.run_for(20s);
+  simulation.workload.cover_volumes(OperationKind::kWrite);
+  simulation.require_convergence();
+}
+
 /// The client's whole row is replaced while it hears nothing, and the old replicas keep running.
 void write_with_outdated_map(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_one_partition_parameters(scheduler, 6));
@@ -305,6 +338,8 @@ void create_snapshot_during_write_on_helper(Scheduler& scheduler) {
 std::vector<Scenario> list_fencing_scenarios() {
   return {{"resume_fenced_client", resume_fenced_client},
           {"isolate_client_with_deposed_server", isolate_client_with_deposed_server},
+          {"refuse_writes_on_deposed_server", refuse_writes_on_deposed_server},
+          {"write_without_monitors_and_one_replica", write_without_monitors_and_one_replica},
           {"restart_servers_under_fenced_client", restart_servers_under_fenced_client},
           {"reconnect_stale_clients", reconnect_stale_clients},
           {"converge_on_attachment_records", converge_on_attachment_records},

@@ -70,6 +70,10 @@ class PeerPool {
     given_up_ids_ = std::move(peer_ids);
   }
 
+  /// Whether the monitors have been silent for so long that they may replace this server soon.
+  [[nodiscard]] bool may_be_replaced() const { return may_be_replaced_; }
+  void set_may_be_replaced(bool may_be_replaced) { may_be_replaced_ = may_be_replaced; }
+
   /// Channels that are created during a recovery keep idle connections for longer, because a source
   /// that is recovering too is compared again.
   void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
@@ -137,6 +141,7 @@ class PeerPool {
   absl::flat_hash_map<ServerId, Peer> peers_;
   absl::flat_hash_set<std::uint32_t> given_up_ids_;
   bool is_recovering_ = false;
+  bool may_be_replaced_ = false;
   FetchWindow fetch_window_;
   /// By address, so that the requests to a server's previous address still complete.
   std::map<std::string, RpcChannel> channels_;

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+
 #include "base/mutation.h"
 #include "protocol/messages/founding_id.h"
 
@@ -52,6 +54,16 @@ Result<void> check_epoch(const ReplicaContext& context, Epoch epoch) {
                     "request_epoch={} does not match server_epoch={}", epoch, own_epoch);
 }
 
+/// Whether the server may have been replaced in the partition, and has nobody to learn that from.
+bool is_row_in_doubt(const ReplicaContext& context, PartitionId partition_id) {
+  if (!context.peers.may_be_replaced() || is_mutated("r2_isolated_server_stores_writes")) {
+    return false;
+  }
+  return std::ranges::all_of(context.get_row(partition_id).get_members(), [&](ServerId member_id) {
+    return member_id == context.options.server_id || context.peers.is_unreachable(member_id);
+  });
+}
+
 tl::unexpected<Error> make_membership_error(std::uint32_t server_id, PartitionId partition_id) {
   return make_error(ErrorCode::kInvalidArgument, "server {} is not a member of partition_id={}",
                     server_id, partition_id);
@@ -86,6 +98,12 @@ Result<PartitionId> admit_client_request(const ReplicaContext& context,
   }
   if (!context.partitions.is_member(partition_id)) {
     return make_membership_error(header.server_id, partition_id);
+  }
+  if (access == Access::kOther && is_row_in_doubt(context, partition_id)) {
+    return make_error(
+        ErrorCode::kRecovering,
+        "server {} reaches neither the monitors nor another member of partition_id={}",
+        header.server_id, partition_id);
   }
   const Result<void> admitted =
       access != Access::kOther && header.generation == 0
