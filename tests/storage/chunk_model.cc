@@ -145,6 +145,16 @@ std::uint64_t ChunkModel::count_data_blocks() const {
   return block_count;
 }
 
+LayerId ChunkModel::find_highest_data_layer() const {
+  LayerId highest_id = 0;
+  for (const auto& [layer_id, blocks] : layers_) {
+    if (std::ranges::count(blocks, BlockContent::kData, &Block::content) > 0) {
+      highest_id = std::max(highest_id, layer_id);
+    }
+  }
+  return highest_id;
+}
+
 std::vector<ChunkFragment> ChunkModel::describe_layers(BlockContent data_content) const {
   std::vector<ChunkFragment> fragments;
   for (const auto& [layer_id, blocks] : layers_) {

@@ -37,6 +37,8 @@ class ChunkModel {
                                     const DamagedBlocks& damaged_blocks) const;
   [[nodiscard]] ChunkSummary get_summary() const { return {key_, digest_, highest_version_}; }
   [[nodiscard]] std::uint64_t count_data_blocks() const;
+  /// Returns 0 if the chunk has no data.
+  [[nodiscard]] LayerId find_highest_data_layer() const;
   [[nodiscard]] std::uint64_t count_layers() const { return layers_.size(); }
   /// Returns the blocks without their data, and a data block as `data_content`.
   [[nodiscard]] std::vector<ChunkFragment> describe_layers(BlockContent data_content) const;

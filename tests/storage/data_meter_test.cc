@@ -56,10 +56,11 @@ TEST_F(DataMeterTest, FollowsWritesOverwritesDiscardsAndDeletions) {
   current_layer_id = 1;
   ASSERT_TRUE(write_blocks(kKey, {200, 10}));
   ASSERT_TRUE(delete_volume(2));
-  EXPECT_THAT(measure_volumes().value(), ElementsAre(VolumeUsage{1, 211}));
+  EXPECT_THAT(measure_volumes().value(), ElementsAre(VolumeUsage{1, 211, 1}));
 
   ASSERT_TRUE(open_disk());
-  EXPECT_THAT(measure_volumes({get_partition_id(kKey)}).value(), ElementsAre(VolumeUsage{1, 211}));
+  EXPECT_THAT(measure_volumes({get_partition_id(kKey)}).value(),
+              ElementsAre(VolumeUsage{1, 211, 1}));
   EXPECT_THAT(measure_volumes({get_partition_id(kKey) + 1}).value(), IsEmpty());
 }
 

@@ -494,6 +494,8 @@ void StoreWorkload::verify_volume_usage(const std::vector<PartitionId>& partitio
         expected.push_back({key.volume_id});
       }
       expected.back().data_block_count += block_count;
+      expected.back().highest_layer_id =
+          std::max(expected.back().highest_layer_id, history.model.find_highest_data_layer());
     }
   }
   const FormatStatus status = harness_.get_store().get_format_status();
@@ -501,6 +503,12 @@ void StoreWorkload::verify_volume_usage(const std::vector<PartitionId>& partitio
   if (status.format == DiskFormat::kVersion1 || status.is_migrating) {
     EXPECT_EQ(get_error_code(volumes), ErrorCode::kFailedPrecondition);
   } else if (assumed_data_blocks_ == 0) {
+    // The reported layer is an upper bound.
+    for (std::size_t index = 0; index < std::min(volumes.value().size(), expected.size());
+         ++index) {
+      expected[index].highest_layer_id =
+          std::max(expected[index].highest_layer_id, (*volumes)[index].highest_layer_id);
+    }
     EXPECT_EQ(volumes.value(), expected);
   }
 }
