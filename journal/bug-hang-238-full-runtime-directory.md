@@ -8,7 +8,7 @@
   client leaves for a later session.
 - **Fix.** Each state file has a spare one, which is overwritten in place and exchanged with it, so a save needs no new page. A checkpoint that does not fit
   is written again after its predecessor is removed. A gateway that still cannot resume an export reports that, and status has the finding `exports_failing`.
-  After its start and every 5 minutes, a gateway removes the states of deleted volumes.
+  After its start or a detach, and then at intervals that double up to 5 minutes, a gateway removes the states of deleted volumes.
 - **Rejected.** Serving without a saved state: a client that no record names could reach a later attachment. A reserve file: whatever fills the file system
   takes the freed space too.
 - **Cost.** 4 KiB more per export. A restricted gateway cannot tell a deleted volume from one that it has lost, so it keeps a state while a client in it runs.

@@ -10,6 +10,6 @@
 - **Rejected.** Delaying the resume until QEMU has reconnected. That QEMU would still miss every later restart, even one by `SIGTERM`.
 - **A hazard.** A device whose initialization has failed is just as silent, and QEMU crashes when it starts one ([HANG-116](bug-hang-116-memory-regions-during-outage.md)).
   Only an initialized device blocks migrations, so the gateway first compares the number of those blockers with that of the devices.
-- **Cost.** One more short pause, about a second after the restart. Such a QEMU does not pass its channel for size changes again, so its guest sees a later
-  resize only after QEMU is restarted. An operator's suspend within the milliseconds between the check and the resume is undone.
+- **Cost.** One more short pause, about a second after the restart. Such a QEMU does not pass its channel for size changes again, so the gateway keeps
+  each one across a restart. After an outage of over 30 s, the guest sees a later resize only once QEMU is restarted. An operator's suspend within the milliseconds between the check and the resume is undone.
 - **Test.** `test_vhost_user_disks_beside_nbd_disks_survive_a_crash` and `test_guest_whose_device_failed_to_initialize_is_not_suspended`.

@@ -7,6 +7,7 @@
   ([DATA-205](bug-data-205-late-write-of-standby.md)). On TCP, a close can be delayed without a limit, so only a probe shows that, and only a write sends one.
 - **Fix.** The gateway probes a TCP client once, when the migration has ended. Probing after each handover would use up the six bytes of the next reply that
   are known in advance.
+- **The same on the Unix socket.** An idle connection was checked only every 5 s. During a migration, that now happens every 5 ms.
 - **A side effect.** libnbd's `nbd_shutdown` fails if the stream ends inside a reply. So a begun reply is completed as the answer to `NBD_CMD_DISC`.
 - **Rejected.** A keepalive is acknowledged by a closed socket too. Urgent data becomes part of the stream behind some firewalls and proxies.
 - **What remains.** A client that closes within a round trip of the migration's end cannot be told from one that closed before it.

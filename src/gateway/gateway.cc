@@ -308,6 +308,7 @@ void Gateway::detach_target(const proto::VolumeInfo& target, std::uint64_t start
       get_export_key(target), std::bind_front(resume_and_detach, target, start_sequence, peer_name),
       [this, is_unconditional = start_sequence == 0 && !peer_name.empty(),
        callback = std::move(callback)](Result<proto::ExportInfo> result) mutable {
+        state_sweeper_.shorten_interval();
         if (!is_unconditional || get_error_code(result) != ErrorCode::kFenced) {
           callback(std::move(result));
           return;

@@ -8,7 +8,7 @@
 namespace kobalt {
 namespace {
 
-constexpr Duration kSweepInterval = std::chrono::minutes(5);
+constexpr Duration kMaxInterval = std::chrono::minutes(5);
 constexpr Duration kFeaturePollInterval = std::chrono::seconds(1);
 
 }  // namespace
@@ -31,9 +31,22 @@ void StateSweeper::start_sweep() {
   check_next_state();
 }
 
+void StateSweeper::shorten_interval() {
+  interval_ = kMinInterval;
+  if (timer_.is_pending() && next_sweep_time_ > loop_.get_time() + kMinInterval) {
+    schedule_sweep();
+  }
+}
+
+void StateSweeper::schedule_sweep() {
+  next_sweep_time_ = loop_.get_time() + interval_;
+  timer_.start(interval_, [this] { start_sweep(); });
+  interval_ = std::min(2 * interval_, kMaxInterval);
+}
+
 void StateSweeper::check_next_state() {
   if (states_.empty()) {
-    timer_.start(kSweepInterval, [this] { start_sweep(); });
+    schedule_sweep();
     return;
   }
   const proto::LocalExport state = std::move(states_.back());

@@ -15,7 +15,8 @@ class StateSweeper {
   /// The references outlive this object, and run no callback after it is destroyed.
   StateSweeper(EventLoop& loop, MonitorChannel& monitors, const LeaderLink& leader_link,
                GatewayHost& host, ExportDispatcher& dispatcher, bool is_restricted)
-      : monitors_(monitors),
+      : loop_(loop),
+        monitors_(monitors),
         leader_link_(leader_link),
         host_(host),
         dispatcher_(dispatcher),
@@ -24,11 +25,17 @@ class StateSweeper {
 
   /// Requires that the exports of the previous process have been resumed.
   void start_sweep();
+  /// Follows a detach, which a deletion often follows in turn.
+  void shorten_interval();
 
  private:
+  static constexpr Duration kMinInterval = std::chrono::seconds(2);
+
+  void schedule_sweep();
   void check_next_state();
   void remove_state(const ExportKey& key);
 
+  EventLoop& loop_;
   MonitorChannel& monitors_;
   const LeaderLink& leader_link_;
   GatewayHost& host_;
@@ -36,6 +43,9 @@ class StateSweeper {
   bool is_restricted_;
   /// The states that the running sweep has not checked.
   std::vector<proto::LocalExport> states_;
+  /// Doubles with each sweep.
+  Duration interval_ = kMinInterval;
+  TimePoint next_sweep_time_;
   Timer timer_;
 };
 

@@ -141,20 +141,20 @@ def test_gateway_that_cannot_save_an_export_is_reported(start_cluster, tmp_path)
     cluster.wait_for_health("ok")
 
 
-@pytest.mark.parametrize("is_deleted", [True, False], ids=["deleted", "kept"])
-def test_only_a_deleted_volume_loses_its_state_file(start_cluster, is_deleted):
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])
+def test_only_a_deleted_volume_loses_its_state_file(start_cluster, is_restarted):
     cluster = start_cluster(**SMALL_CLUSTER)
     handles = [connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES, name)) for name in "ab"]
     for name in "ab":
         cluster.run_kobalt("volume", "detach", name)
     del handles
-    for name in "ab" if is_deleted else "a":
-        cluster.run_kobalt("volume", "delete", name)
-    cluster.stop_processes("gateway-1")
-    cluster.start_processes("gateway-1")
-    expected_suffixes = [] if is_deleted else [".tmp", ".volume"]
+    if is_restarted:
+        cluster.stop_processes("gateway-1")
+    cluster.run_kobalt("volume", "delete", "a")
+    cluster.start_processes()
+    expected_suffixes = [".tmp", ".volume"]
     directory = get_state_directory(cluster)
     wait_until(
         lambda: sorted(path.suffix for path in directory.glob("*.volume*")) == expected_suffixes,
-        "the deleted volumes' files are removed",
+        "the deleted volume's files are removed",
     )

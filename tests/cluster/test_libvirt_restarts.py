@@ -21,7 +21,9 @@ WRITING_INIT_SCRIPT = """#!/bin/busybox sh
 mount -t devtmpfs devtmpfs /dev
 for module in /modules/*; do insmod "$module"; done
 for disk in /dev/vd?; do
-  while dd if=/dev/zero of=$disk bs=4k count=50 oflag=direct status=none; do echo $disk; done &
+  while dd if=/dev/zero of=$disk bs=4k count=50 oflag=direct status=none; do
+    echo $disk $(blockdev --getsz $disk)
+  done &
 done
 wait
 """
@@ -115,6 +117,10 @@ def test_vhost_user_disks_beside_nbd_disks_survive_a_crash(start_guest):
         time.sleep(0.25)
         vm.host.start_gateway()
         vm.wait_for_writes()
+    for name in "vda", "vdc", "vde":
+        vm.cluster.run_kobalt("volume", "resize", name, "--size", 2 * MIB)
+        text = f"/dev/{name} 4096"
+        wait_until(lambda text=text: text in vm.console_path.read_text(errors="replace"), text)
 
 
 def test_vhost_user_guest_continues_after_a_long_outage_in_its_pause(start_guest):

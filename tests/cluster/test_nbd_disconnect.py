@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, TIMEOUT_SECONDS
+from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, STALL_SECONDS, TIMEOUT_SECONDS, wait_until
 from gateway_support import SECOND_GATEWAY, choose_tcp_address
 from nbd import CMD_FLAG_NO_HOLE
 from test_migration import close_connection
@@ -154,17 +154,32 @@ def test_tcp_and_unix_connections_overwrite_each_other(cluster, mixed_uris):
         assert read_range(handles[1], 0, BLOCK_BYTES) == block
 
 
-def connect_during_migration(start_cluster):
-    """Returns the cluster, and the destination's TCP URI and client after the source's detach."""
+def connect_during_migration(start_cluster, is_tcp=True, delay_seconds=0):
+    """Returns the cluster, and the destination's URI and client after the source's detach."""
     cluster = start_cluster(servers=3, disks=1, disk_size="128M", partitions=16, gateways=2)
     source = connect_nbd(cluster.create_and_attach_volume(CHUNK_BYTES))
-    options = ("--migrate", "--tcp", choose_tcp_address(cluster))
-    uri = cluster.attach_volume("disk", *SECOND_GATEWAY, *options)
+    options = ("--tcp", choose_tcp_address(cluster)) if is_tcp else ()
+    uri = cluster.attach_volume("disk", *SECOND_GATEWAY, "--migrate", *options)
     destination = connect_nbd(uri)
     write_range(source, 0, OLD_BLOCK)
+    time.sleep(delay_seconds)
     source.shutdown()
     cluster.run_kobalt("volume", "detach", "disk", "--gateway", "gateway-1")
     return cluster, uri, destination
+
+
+def check_final_write(cluster, uri, handle):
+    # The pause makes the close arrive before the gateway reads the write.
+    cluster.pause_processes("gateway-2")
+    os.write(
+        handle.aio_get_fd(),
+        REQUEST_HEADER.pack(REQUEST_MAGIC, 0, WRITE_COMMAND, 1, 0, BLOCK_BYTES)
+        + NEW_BLOCK
+        + REQUEST_HEADER.pack(REQUEST_MAGIC, 0, DISCONNECT_COMMAND, 2, 0, 0),
+    )
+    close_connection(handle)
+    cluster.resume_processes("gateway-2")
+    assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == NEW_BLOCK
 
 
 def wait_for_probe(handle):
@@ -178,18 +193,19 @@ def test_final_write_of_a_tcp_client_takes_effect_after_a_migration(start_cluste
         wait_for_probe(destination)
     else:
         assert read_range(destination, 0, BLOCK_BYTES) == OLD_BLOCK
+    check_final_write(cluster, uri, destination)
 
-    # The pause makes the close arrive before the gateway reads the write.
-    cluster.pause_processes("gateway-2")
-    os.write(
-        destination.aio_get_fd(),
-        REQUEST_HEADER.pack(REQUEST_MAGIC, 0, WRITE_COMMAND, 1, 0, BLOCK_BYTES)
-        + NEW_BLOCK
-        + REQUEST_HEADER.pack(REQUEST_MAGIC, 0, DISCONNECT_COMMAND, 2, 0, 0),
+
+def test_final_write_of_a_unix_client_takes_effect_after_a_migration(start_cluster):
+    # By then, the gateway's other check of its Unix connections is 5 s apart.
+    cluster, uri, destination = connect_during_migration(start_cluster, False, delay_seconds=5.2)
+    wait_until(
+        lambda: cluster.query_json("volume", "info", "disk")["is_clean"] is False, "the attach"
     )
-    del destination
-    cluster.resume_processes("gateway-2")
-    assert read_range(wait_for_export(uri), 0, BLOCK_BYTES) == NEW_BLOCK
+    time.sleep(1)
+    # This command runs on the volume's thread, after the timers that have expired.
+    cluster.attach_volume("disk", *SECOND_GATEWAY, "--may-exist")
+    check_final_write(cluster, uri, destination)
 
 
 def test_idle_tcp_client_shuts_down_without_an_error_after_a_migration(start_cluster):

@@ -193,13 +193,10 @@ void NbdSocketServer::close_listeners() {
 }
 
 void NbdSocketServer::schedule_silence_check() {
-  if (!std::ranges::any_of(server_.get_connections(), &nbd::Connection::is_tcp)) {
-    return;
-  }
   if (!probe_timer_.is_pending()) {
     probe_timer_.start({}, [this] { probe_clients(); });
   }
-  if (!silence_timer_.is_pending()) {
+  if (!silence_timer_.is_pending() && !server_.get_connections().empty()) {
     silence_timer_.start(kSilenceCheckInterval, [this] {
       server_.remove_connections_if(has_client_vanished);
       schedule_silence_check();

@@ -28,7 +28,7 @@ class NbdSocketServer final : public ExportServer {
  private:
   std::unique_ptr<SocketStream> make_stream(FileDescriptor socket, const proto::ClientId& client);
   /// Closes the connections of vanished clients, and probes the others after a migration,
-  /// periodically while a TCP connection exists.
+  /// periodically while a connection exists.
   void schedule_silence_check();
   void probe_clients();
   /// Keeps the Unix socket listening after a crash. A QEMU whose connection is refused would try

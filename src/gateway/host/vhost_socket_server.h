@@ -5,6 +5,7 @@
 #include <map>
 
 #include "gateway/host/guest_migration.h"
+#include "gateway/host/kept_channels.h"
 #include "gateway/host/server_resources.h"
 #include "gateway/host/socket_listeners.h"
 #include "gateway/libvirt/device_restarter.h"
@@ -26,18 +27,24 @@ class VhostSocketServer final : public ExportServer {
         watches_guests_(resources.watches_guests),
         handoff_(resources.handoff),
         keeper_(resources.keeper),
+        channels_(keeper_, handoff_),
         state_(state),
         inherited_clients_(state.clients()),
         server_(loop, volume, gate, {state.name(), get_serial(state)}, resources.request_memory),
         listeners_(loop, resources.socket_group,
                    [this](FileDescriptor socket, const proto::ClientId& client) {
-                     server_.accept_connection(std::move(socket), client);
+                     server_.accept_connection(std::move(socket), client,
+                                               channels_.duplicate_channel(client));
                      watch_for_silence(client);
                    }),
         listen_timer_(loop) {
     state_.clear_clients();
     server_.set_idle_handler(std::bind_front(&VhostSocketServer::keep_connection, this));
     for (SuspendedConnection& connection : handoff_.take_connections(state_)) {
+      if (connection.session.is_back_end_channel()) {
+        channels_.add_channel(connection.session, connection.socket);
+        continue;
+      }
       server_.resume_connection({std::move(connection.socket),
                                  std::move(connection.back_end_channel),
                                  connection.session.client(), connection.session.output(),
@@ -66,6 +73,7 @@ class VhostSocketServer final : public ExportServer {
     restarters_.clear();
     listeners_.close_listeners();
     server_.close_connections();
+    channels_.release_channels(is_suspended_);
   }
   void suspend_serving() override {
     is_suspended_ = true;
@@ -106,6 +114,7 @@ class VhostSocketServer final : public ExportServer {
     *connection.session.mutable_client() = idle.client;
     connection.session.set_output(std::move(idle.pending_reply));
     connection.session.set_is_silent(idle.is_silent);
+    channels_.add_channel(connection.session, connection.back_end_channel);
     keeper_.add_connection(connection);
     return [this, connection = std::move(connection)]() mutable {
       // The keeper's child may have failed, or have received the same signal.
@@ -122,6 +131,7 @@ class VhostSocketServer final : public ExportServer {
   bool watches_guests_;
   ConnectionHandoff& handoff_;
   ConnectionKeeper& keeper_;
+  KeptChannels channels_;
   bool is_suspended_ = false;
   proto::LocalExport state_;
   proto::ClientRecords inherited_clients_;

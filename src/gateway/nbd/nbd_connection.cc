@@ -274,12 +274,18 @@ void Connection::update_open_generation() {
 
 bool Connection::probe_after_migration() {
   const Volume& volume = executor_.get_volume();
-  if (!probe_.is_enabled() || drops_replies_ || volume.is_fenced()) {
+  if (drops_replies_ || volume.is_fenced()) {
     return false;
   }
   const Generation generation = volume.get_generation();
   if (volume.is_migrating() || volume.has_other_writer_since(generation)) {
     return true;
+  }
+  if (!probe_.is_enabled()) {
+    if (!is_tcp() && has_other_writer_since_close() && !stream_->is_peer_closed()) {
+      open_generation_ = generation;
+    }
+    return false;
   }
   const bool may_send = is_admitted() && state_ != State::kFailed && !has_peer_closed_ &&
                         !has_disconnected_ && !is_suspended_ &&

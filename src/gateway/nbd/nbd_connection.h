@@ -104,8 +104,8 @@ class Connection final : private StreamHandler, private RequestSource {
   void poll_peer_close();
   /// Advances `open_generation_` if the client is known to have the connection open.
   void update_open_generation();
-  /// Probes a TCP client once a migration has ended, because its close may arrive together with its
-  /// next write. Returns whether to call this again soon.
+  /// Confirms that the client is open once a migration has ended, because its close may arrive
+  /// together with its next write. Returns whether to call this again soon.
   bool probe_after_migration();
   [[nodiscard]] bool has_peer_closed() const { return has_peer_closed_; }
   /// Whether the rest of the input is being read, which shows if the writes must take effect.

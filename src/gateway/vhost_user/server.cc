@@ -23,7 +23,8 @@ Server::Server(LinuxEventLoop& loop, Volume& volume, ClientGate& gate, DiskIdent
   });
 }
 
-void Server::accept_connection(FileDescriptor socket, const proto::ClientId& client) {
+void Server::accept_connection(FileDescriptor socket, const proto::ClientId& client,
+                               FileDescriptor back_end_channel) {
   // The new connection may use the same queues as a closed one.
   remove_connections_if(std::mem_fn(&Connection::is_peer_closed));
   if (connections_.size() == kMaxConnectionCount) {
@@ -32,7 +33,10 @@ void Server::accept_connection(FileDescriptor socket, const proto::ClientId& cli
     return;
   }
   if (gate_.admit_client(client)) {
-    add_connection({.socket = std::move(socket), .client = client, .is_silent = true});
+    add_connection({.socket = std::move(socket),
+                    .back_end_channel = std::move(back_end_channel),
+                    .client = client,
+                    .is_silent = true});
   }
 }
 

@@ -20,7 +20,9 @@ class Server {
   ~Server() { volume_.set_resize_handler(nullptr); }
 
   /// The protocol has no explicit disconnect, so `client` is never released.
-  void accept_connection(FileDescriptor socket, const proto::ClientId& client);
+  /// `back_end_channel` is closed, or that of the client's previous connection.
+  void accept_connection(FileDescriptor socket, const proto::ClientId& client,
+                         FileDescriptor back_end_channel = {});
   /// Continues a connection that the gate has admitted in an earlier process.
   void resume_connection(IdleConnection connection);
   /// Applies to later connections.
