@@ -14,8 +14,8 @@
 namespace kobalt {
 namespace {
 
-/// Longer than a lease.
-constexpr Duration kReleaseTimeout = std::chrono::seconds(6);
+/// Longer than two leases, because that of a forced attach starts when its predecessor's has ended.
+constexpr Duration kReleaseTimeout = std::chrono::seconds(8);
 constexpr int kMaxPermitCount = 8;
 
 const std::string& get_gateway_name(Session& session, const AttachmentOptions& options) {
