@@ -7,7 +7,14 @@ import time
 import urllib.request
 
 from dev_cluster import BLOCK_BYTES, CHUNK_BYTES, GIB, MIB, TIB, TIMEOUT_SECONDS, run_command
-from verified_load import NEW_BLOCK, OLD_BLOCK, connect_nbd, read_range, write_range
+from verified_load import (
+    NEW_BLOCK,
+    OLD_BLOCK,
+    connect_nbd,
+    read_range,
+    wait_for_export,
+    write_range,
+)
 
 VOLUME_BYTES = 2 * TIB
 DATA_OFFSETS = [0, 700 * GIB + 5 * BLOCK_BYTES, VOLUME_BYTES - BLOCK_BYTES]
@@ -23,15 +30,37 @@ def list_data_offsets(uri):
     return [extent["start"] for extent in extents if extent["data"]]
 
 
+def read_counter(process, name):
+    url = f"http://{process['http_address']}/metrics"
+    with urllib.request.urlopen(url, timeout=TIMEOUT_SECONDS) as reply:
+        pattern = rf"^kobalt_{re.escape(name)} (\S+)"
+        return float(re.search(pattern, reply.read().decode(), re.MULTILINE)[1])
+
+
 def count_served_bytes(cluster):
-    total_bytes = 0
-    for process in cluster.list_processes().values():
-        if process["role"] == "server":
-            url = f"http://{process['http_address']}/metrics"
-            with urllib.request.urlopen(url, timeout=TIMEOUT_SECONDS) as reply:
-                pattern = rb'server_bytes_total\{operation="read"\} (\S+)'
-                total_bytes += float(re.search(pattern, reply.read())[1])
-    return total_bytes
+    return sum(
+        read_counter(process, 'server_bytes_total{operation="read"}')
+        for process in cluster.list_processes().values()
+        if process["role"] == "server"
+    )
+
+
+def test_returning_server_copies_the_seals_of_empty_chunks_together(start_cluster):
+    """HANG-24. A listing has about 25 bytes for each chunk, and its merge about 300."""
+    chunk_count = 16384
+    cluster = start_cluster(servers=3, disks=1, disk_size="128M", partitions=16)
+    uri = cluster.create_and_attach_volume(chunk_count * CHUNK_BYTES)
+    write_range(connect_nbd(uri), 0, OLD_BLOCK)
+    cluster.kill_processes("server-1", "gateway-1")
+    cluster.try_start_processes("gateway-1")
+    write_range(wait_for_export(uri), GIB, NEW_BLOCK)
+    cluster.run_kobalt("snapshot", "create", "disk@first")
+    cluster.start_processes("server-1")
+    cluster.wait_until_healthy()
+    process = cluster.list_processes()["server-1"]
+    assert read_counter(process, "server_repair_transferred_bytes_total") < 150 * chunk_count
+    cluster.kill_processes("server-2")
+    assert list_data_offsets(cluster.attach_volume("disk@first")) == [0, GIB]
 
 
 def test_discarding_nothing_stores_nothing(start_cluster):

@@ -1,5 +1,7 @@
 #include "server/repair/partition_merge.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 #include <deque>
 #include <memory>
@@ -7,6 +9,7 @@
 #include "server/repair/chunk_id.h"
 #include "server/repair/chunk_merge.h"
 #include "server/repair/differing_chunks.h"
+#include "server/repair/empty_chunk_seals.h"
 
 namespace kobalt {
 namespace {
@@ -122,6 +125,7 @@ class PartitionMerge : public std::enable_shared_from_this<PartitionMerge> {
 
   void merge_chunks(const std::vector<ChunkSummary>& chunks) {
     remaining_chunks_.assign(chunks.begin(), chunks.end());
+    copied_seals_.clear();
     start_chunks();
   }
 
@@ -181,7 +185,34 @@ class PartitionMerge : public std::enable_shared_from_this<PartitionMerge> {
       }
     }
     claims_.release_chunk(chunk, block_count.has_value());
+    if (block_count.value_or(1) == 0) {
+      copy_seal(chunk);
+    }
     start_chunks();
+  }
+
+  /// Handles the remaining chunks that have the digest of `merged` together.
+  void copy_seal(const ChunkSummary& merged) {
+    const auto is_equal = [&](const ChunkSummary& chunk) {
+      return chunk.key.volume_id == merged.key.volume_id && chunk.digest == merged.digest;
+    };
+    std::vector<ChunkSummary> chunks;
+    std::ranges::copy_if(remaining_chunks_, std::back_inserter(chunks), is_equal);
+    if (chunks.empty() || !copied_seals_.emplace(merged.key.volume_id, merged.digest).second) {
+      return;
+    }
+    std::erase_if(remaining_chunks_, is_equal);
+    ++running_count_;
+    copy_empty_chunk_seal(
+        context_, {merged.key, request_.source_id, start_epoch_, request_.urgency},
+        std::move(chunks),
+        [self = shared_from_this()](const std::vector<ChunkSummary>& unsealed_chunks) {
+          --self->running_count_;
+          if (!self->result_.error || self->result_.error->code == ErrorCode::kCorrupted) {
+            std::ranges::copy(unsealed_chunks, std::back_inserter(self->remaining_chunks_));
+          }
+          self->start_chunks();
+        });
   }
 
   void record_error(const Error& error) {
@@ -219,6 +250,8 @@ class PartitionMerge : public std::enable_shared_from_this<PartitionMerge> {
   std::deque<ChunkSummary> listed_chunks_;
   /// Those that differ and have not started.
   std::deque<ChunkSummary> remaining_chunks_;
+  /// The volumes and digests of this page for which copy_seal has run.
+  absl::btree_set<std::pair<VolumeId, Digest>> copied_seals_;
   std::size_t running_count_ = 0;
   std::size_t max_running_count_ = 1;
   PartitionMergeResult result_{.outcome = MergeOutcome::kMergedFromVoter,
