@@ -23,7 +23,7 @@ A read rewrites only blocks that every replying member has. A would refuse any o
 
 - **First attempt.** A dropped the reports of a generation that it had not heard of, although it admits the writes of the next one. HANG-4 was back for the first
   half second of an attachment, which an independent run of its script showed (`test_writes_that_a_full_replica_refuses_just_after_an_attach_stay_readable`).
-  That run also showed that a merge which waits for C is repeated without a pause, and counts as copied data (HANG-324, open).
+  That run also showed that a merge which waits for C is repeated without a pause, and counts as copied data ([HANG-324](bug-hang-324-repeated-merge.md)).
 - **Cost.** While C is absent and the client has crashed, the blocks that A lacks wait in each chunk with an unreported write: one that was in flight, one that A missed
   while it was down, or any if A has restarted since. In a clone, or under a pending snapshot, the whole chunk waits.
 - **Tests.** `test_stray_write_beside_a_full_and_an_absent_replica_waits_and_loses_no_block`, `damage_stray_write_beside_absent_replica` with the mutation

@@ -39,7 +39,7 @@ elif (($# == 0)); then
   install_packages model
   spec/check_loss_acceptance.sh
   for model in awaited_members undecided_write omitted_data seal_verification forced_detach \
-    trusted_flushes target_write settled_writes undecided_neighbors; do
+    trusted_flushes target_write settled_writes undecided_neighbors unsealed_read; do
     spec/check_model.sh "$model"
   done
   spec/check_key_destruction.sh

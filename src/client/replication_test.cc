@@ -289,6 +289,47 @@ TEST_F(ReplicationTest, ReconciliationWithoutSpaceToMergeHoldsReadsAndReleasesWr
   EXPECT_TRUE(read.has_value() && read->has_value());
 }
 
+// HANG-324.
+TEST_F(ReplicationTest, MergeWithoutSpacePausesUntilTheAbsentMemberReturns) {
+  servers[3]->stop_serving();
+  servers[2]->write_error = ErrorCode::kNoSpace;
+  crash_during_write(1, 'b');
+  bool is_read = false;
+  volume->read_data(0, kSectorBytes,
+                    [&](const Result<Buffer>& data) { is_read = data.has_value(); });
+  scheduler.run_for(20s);
+  const std::size_t merge_count = servers[2]->request_counts[kMergeChunk.id];
+  scheduler.run_for(20s);
+  EXPECT_LE(servers[2]->request_counts[kMergeChunk.id] - merge_count, 11);
+
+  servers[3]->start_serving();
+  scheduler.run_for(1s);
+  EXPECT_TRUE(is_read);
+}
+
+// HANG-232.
+TEST_F(ReplicationTest, ChunkWithoutSpaceToMergeServesTheBlocksThatAQuorumHas) {
+  ASSERT_TRUE(write_pattern(3 * kBlockBytes, kBlockBytes, 'a'));
+  ASSERT_TRUE(drain_replication());
+  servers[1]->write_error = ErrorCode::kNoSpace;
+  ASSERT_TRUE(write_pattern(2 * kBlockBytes, kBlockBytes, 'b'));
+  servers[2]->write_error = servers[3]->write_error = ErrorCode::kNoSpace;
+  crash_during_write(3, 'c');
+
+  EXPECT_EQ(read_sectors(kBlockBytes, kSectorBytes), ".");
+  EXPECT_EQ(read_sectors(2 * kBlockBytes, kSectorBytes), "b");
+  EXPECT_EQ(read_sectors(3 * kBlockBytes, kSectorBytes), "a");
+  std::optional<Result<Buffer>> read;
+  volume->read_data(0, kSectorBytes, [&](Result<Buffer> result) { read = std::move(result); });
+  scheduler.run_for(60s);
+  EXPECT_EQ(get_error_code(read.value()), ErrorCode::kNoSpace) << "one member has the block";
+
+  servers[3]->stop_serving();
+  servers[1]->write_error = servers[2]->write_error = std::nullopt;
+  EXPECT_EQ(read_sectors(2 * kBlockBytes, kSectorBytes), "b");
+  EXPECT_EQ(read_sectors(0, kSectorBytes), ".");
+}
+
 TEST_F(ReplicationTest, AbandonedWriteLeavesOtherBlocksReadableWithoutSeal) {
   ASSERT_TRUE(write_pattern(kBlockBytes, kBlockBytes, 'a'));
   ASSERT_TRUE(drain_replication());

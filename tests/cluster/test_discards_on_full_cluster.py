@@ -23,9 +23,9 @@ def is_refused(handle, cookie):
     return False
 
 
-def discard_odd_blocks(handle, size_bytes):
+def discard_odd_blocks(handle, size_bytes, stride_bytes=2 * BLOCK_BYTES):
     """Returns whether a discard has failed with ENOSPC."""
-    offsets = list(range(BLOCK_BYTES, size_bytes, 2 * BLOCK_BYTES))
+    offsets = list(range(BLOCK_BYTES, size_bytes, stride_bytes))
     random.shuffle(offsets)
     outcomes = set()
     for index in range(0, len(offsets), QUEUE_DEPTH):
@@ -35,8 +35,8 @@ def discard_odd_blocks(handle, size_bytes):
     return True in outcomes
 
 
-def test_clone_serves_reads_after_its_discards_have_filled_the_cluster(start_cluster):
-    """HANG-232."""
+def start_unequal_cluster(start_cluster):
+    """Returns the cluster, and the size of the image that fills 90% of its smallest disk."""
     cluster = start_cluster(servers=3, disks=1, disk_size="128M", partitions=16)
     handle = connect_nbd(cluster.create_and_attach_volume(GIB, "image"))
     data = OLD_BLOCK * 16
@@ -55,16 +55,35 @@ def test_clone_serves_reads_after_its_discards_have_filled_the_cluster(start_clu
     # With unequal disks, the replicas of a chunk refuse different discards.
     grow_disk("server-2", 132 * MIB)
     grow_disk("server-3", 192 * MIB)
+    return cluster, size_bytes
+
+
+def attach_clone(cluster, name):
+    cluster.run_kobalt("volume", "clone", "image@base", name)
+    return connect_nbd(cluster.attach_volume(name))
+
+
+def detach_clone(cluster, name, handle):
+    handle.shutdown()
+    cluster.run_kobalt("volume", "detach", name)
+
+
+def fill_with_discards(cluster, size_bytes, before_clone=lambda _index: None):
+    """Returns the name of the first clone in which a discard has failed."""
     for index in range(60):
+        before_clone(index)
         name = f"clone-{index}"
-        cluster.run_kobalt("volume", "clone", "image@base", name)
-        handle = connect_nbd(cluster.attach_volume(name))
+        handle = attach_clone(cluster, name)
         is_full = discard_odd_blocks(handle, size_bytes)
-        handle.shutdown()
-        cluster.run_kobalt("volume", "detach", name)
+        detach_clone(cluster, name, handle)
         if is_full:
-            break
-    assert is_full
-    handle = connect_nbd(cluster.attach_volume(name))
+            return name
+    raise AssertionError("no discard has failed")
+
+
+def test_clone_serves_reads_after_its_discards_have_filled_the_cluster(start_cluster):
+    """HANG-232."""
+    cluster, size_bytes = start_unequal_cluster(start_cluster)
+    handle = connect_nbd(cluster.attach_volume(fill_with_discards(cluster, size_bytes)))
     for offset in range(0, size_bytes, MIB):
         assert read_range(handle, offset, BLOCK_BYTES) == OLD_BLOCK

@@ -30,17 +30,21 @@ struct Arguments {
 
 std::vector<Scenario> list_scenarios() {
   std::vector<Scenario> scenarios;
-  for (const auto list :
-       {list_random_scenarios,         list_availability_scenarios,   list_disk_scenarios,
-        list_damage_scenarios,         list_durability_scenarios,     list_salvage_scenarios,
-        list_fencing_scenarios,        list_interruption_scenarios,   list_listing_scenarios,
-        list_membership_scenarios,     list_migration_scenarios,      list_move_commit_scenarios,
-        list_overload_scenarios,       list_upgrade_scenarios,        list_connection_scenarios,
-        list_storage_scenarios,        list_catalog_scenarios,        list_origin_scenarios,
-        list_hidden_fault_scenarios,   list_outage_scenarios,         list_lost_commit_scenarios,
-        list_snapshot_group_scenarios, list_row_recovery_scenarios,   list_site_scenarios,
-        list_late_change_scenarios,    list_resumption_scenarios,     list_encryption_scenarios,
-        list_history_scenarios,        list_machine_restart_scenarios}) {
+  for (const auto list : {list_random_scenarios,         list_availability_scenarios,
+                          list_disk_scenarios,           list_damage_scenarios,
+                          list_durability_scenarios,     list_salvage_scenarios,
+                          list_fencing_scenarios,        list_interruption_scenarios,
+                          list_listing_scenarios,        list_membership_scenarios,
+                          list_migration_scenarios,      list_move_commit_scenarios,
+                          list_overload_scenarios,       list_upgrade_scenarios,
+                          list_connection_scenarios,     list_storage_scenarios,
+                          list_catalog_scenarios,        list_origin_scenarios,
+                          list_hidden_fault_scenarios,   list_outage_scenarios,
+                          list_lost_commit_scenarios,    list_unsealed_read_scenarios,
+                          list_snapshot_group_scenarios, list_row_recovery_scenarios,
+                          list_site_scenarios,           list_late_change_scenarios,
+                          list_resumption_scenarios,     list_encryption_scenarios,
+                          list_history_scenarios,        list_machine_restart_scenarios}) {
     std::ranges::copy(list(), std::back_inserter(scenarios));
   }
   return scenarios;

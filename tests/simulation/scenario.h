@@ -31,6 +31,7 @@ std::vector<Scenario> list_interruption_scenarios();
 std::vector<Scenario> list_late_change_scenarios();
 std::vector<Scenario> list_listing_scenarios();
 std::vector<Scenario> list_lost_commit_scenarios();
+std::vector<Scenario> list_unsealed_read_scenarios();
 std::vector<Scenario> list_machine_restart_scenarios();
 std::vector<Scenario> list_membership_scenarios();
 std::vector<Scenario> list_migration_scenarios();

@@ -372,7 +372,11 @@ void OperationDriver::resume_waiters(Waiters<T>& waiters, ChunkIndex chunk_index
   for (const PoolHandle<T> handle : chunk.mapped()) {
     T* operation = handle.get_object();
     KOBALT_CHECK(operation != nullptr && std::exchange(operation->is_waiting, false));
-    if (result) {
+    bool should_continue = result.has_value();
+    if constexpr (std::is_same_v<T, Read>) {
+      should_continue = should_continue || operation->machine.may_succeed_without_seal();
+    }
+    if (should_continue) {
       operation->advance_unless_waiting(loop_.get_time());
     } else {
       destroy_operation (*operation)(forward_error(result));
@@ -516,7 +520,8 @@ void OperationDriver::perform_actions(Reconciliation& reconciliation,
   if (actions.outcome == Outcome::kPending) {
     if (actions.release_writes) {
       resume_waiters(held_writes_, chunk_index);
-      if (chunks_.reconciled.allows_rewrites(chunk_index)) {
+      if (chunks_.reconciled.allows_rewrites(chunk_index) ||
+          chunks_.reconciled.is_unsealable(chunk_index)) {
         resume_waiters(waiting_reads_, chunk_index);
       }
     }

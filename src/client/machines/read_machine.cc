@@ -112,6 +112,7 @@ ReadActions ReadMachine::resolve_replies(TimePoint now) {
     // A seal may still discard the unknown block as an interrupted write.
     if (is_provisional_) {
       state_ = State::kBlocked;
+      needs_seal_ = true;
       return chunks_.reconciled.is_reconciled(request_.chunk_index)
                  ? start_unless_blocked(now)
                  : ReadActions{.outcome = Outcome::kNeedsReconciliation};
@@ -146,8 +147,11 @@ ReadActions ReadMachine::start_unless_blocked(TimePoint now) {
   state_ = State::kBlocked;
   is_provisional_ = !chunks_.reconciled.is_readable(request_.chunk_index, request_.range) &&
                     !is_mutated("r6_read_unreconciled");
-  if (is_provisional_ && (request_.content != ReadContent::kData ||
-                          !chunks_.reconciled.allows_rewrites(request_.chunk_index))) {
+  is_unsealed_ = is_provisional_ &&
+                 chunks_.reconciled.allows_unsealed_reads(request_.chunk_index, request_.range);
+  if (is_provisional_ && !is_unsealed_ &&
+      (request_.content != ReadContent::kData ||
+       !chunks_.reconciled.allows_rewrites(request_.chunk_index))) {
     return {.outcome = Outcome::kNeedsReconciliation};
   }
   if ((request_.is_after_pending_writes || is_provisional_) &&
@@ -167,7 +171,7 @@ ReadActions ReadMachine::start_attempt(TimePoint now) {
   last_request_time_ = now;
   retry_time_ = kNever;
   late_.reset();
-  quorum_.start_attempt(chunks_.locate_chunk(request_.chunk_index));
+  quorum_.start_attempt(chunks_.locate_chunk(request_.chunk_index), is_unsealed_);
 
   ReadActions actions;
   if (chunks_.attachment.has_lease(now) && get_replica_set().get_size() > 0 && !is_provisional_) {
@@ -185,6 +189,12 @@ ReadActions ReadMachine::start_attempt(TimePoint now) {
 ReadActions ReadMachine::continue_attempt(TimePoint now) {
   const MemberMask responsive =
       select_awaitable(chunks_.cluster, get_replica_set(), last_request_time_, now);
+  if (is_unsealed_ &&
+      (quorum_.has_failure() ||
+       (get_replica_set().get_all_members() & ~quorum_.get_replied() & ~responsive).any())) {
+    chunks_.reconciled.set_unsealable(request_.chunk_index, false);
+    return start_unless_blocked(now);
+  }
   const bool lacks_source = is_only_source_late(responsive, now);
   if (lacks_source || should_start_over(responsive, now)) {
     source_timeout_ *= lacks_source ? 2 : 1;
@@ -450,7 +460,19 @@ ReadActions ReadMachine::complete_when_acknowledged(TimePoint now) {
   if (has_abandoned_write() && !is_mutated("r6_keep_read_after_abandon")) {
     return start_unless_blocked(now);
   }
-  if (const auto rewrites = is_provisional_ ? list_rewrites() : std::vector<BlockRewrite>();
+  if (is_unsealed_ && !chunks_.reconciled.is_unsealable(request_.chunk_index)) {
+    return start_unless_blocked(now);
+  }
+  if (is_unsealed_ && !quorum_.has_final_result(request_.range)) {
+    state_ = State::kBlocked;
+    needs_seal_ = true;
+    return {.outcome =
+                chunks_.pending_writes.has_overlapping_write(request_.chunk_index, request_.range)
+                    ? Outcome::kWaitsForWrite
+                    : Outcome::kNeedsReconciliation};
+  }
+  if (const auto rewrites =
+          is_provisional_ && !is_unsealed_ ? list_rewrites() : std::vector<BlockRewrite>();
       !rewrites.empty()) {
     // A rewrite must not replace what a later write or seal has decided.
     const auto is_outdated = [&](const BlockRewrite& rewrite) {
@@ -474,6 +496,9 @@ ReadActions ReadMachine::complete_when_acknowledged(TimePoint now) {
   if (chunks_.pending_writes.has_unacknowledged_version(request_.chunk_index, *result_) &&
       !is_mutated("r7_return_unacknowledged_write")) {
     return {.outcome = Outcome::kWaitsForWrite};
+  }
+  if (is_unsealed_) {
+    chunks_.reconciled.record_unsealed_read(request_.chunk_index);
   }
   // Outside this machine, a block without a version is an absent one.
   for (BlockExtent& extent : result_->extents) {

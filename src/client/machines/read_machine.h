@@ -74,6 +74,11 @@ class ReadMachine {
   [[nodiscard]] const ReplicaSet& get_replica_set() const { return quorum_.get_replica_set(); }
   [[nodiscard]] std::uint32_t get_attempt() const { return attempt_; }
   [[nodiscard]] ChunkFragment&& take_result() { return std::move(*result_); }
+  /// Returns whether the read may still succeed after the chunk's reconciliation has failed.
+  [[nodiscard]] bool may_succeed_without_seal() const {
+    return !needs_seal_ &&
+           chunks_.reconciled.allows_unsealed_reads(request_.chunk_index, request_.range);
+  }
   /// Returns the content of the result's blocks that this attachment has not written.
   [[nodiscard]] std::vector<BlockRewrite> list_rewrites() const;
 
@@ -134,6 +139,10 @@ class ReadMachine {
   bool has_met_fault_ = false;
   /// The attempt began while the chunk was unreconciled; see ReconciledChunks::allows_rewrites.
   bool is_provisional_ = false;
+  /// It is provisional, and asks all members; see ReconciledChunks::allows_unsealed_reads.
+  bool is_unsealed_ = false;
+  /// The replies of all members have not decided it.
+  bool needs_seal_ = false;
   /// A reply without versions has been useless.
   bool needs_versions_ = false;
   std::uint32_t attempt_ = 0;

@@ -64,6 +64,41 @@ TEST_F(ReadMachineTest, RepeatedCurrencyCheckWaitsForALateDigest) {
             0b111);
 }
 
+TEST_F(ReadMachineTest, UnsealedReadNeedsAResultThatNoMergeOrSealCanChange) {
+  chunks.reconciled.set_unsealable(0, true);
+  const auto run_read = [&](std::array<Version, kReplicaCount> versions, Version first_seal = {}) {
+    ReadMachine machine(chunks, {0, kRange});
+    const ReadActions start = machine.advance_state(now);
+    EXPECT_EQ(start.request_data | start.request_versions, 0b111);
+    send_reply(machine, 0b001, versions[0], first_seal);
+    EXPECT_EQ(send_reply(machine, 0b010, versions[1]).outcome, Outcome::kPending);
+    return send_reply(machine, 0b100, versions[2]).outcome;
+  };
+  constexpr Version kOld{1, 1};
+  constexpr Version kNew{1, 2};
+  EXPECT_EQ(run_read({kOld, kOld, kNew}), Outcome::kNeedsReconciliation);
+  EXPECT_EQ(run_read({kOld, kOld, kNew}, {1, 3}), Outcome::kNeedsReconciliation);
+  EXPECT_EQ(run_read({kOld, kNew, kNew}), Outcome::kSucceeded);
+  EXPECT_EQ(run_read({kOld, kOld, kOld}, {1, 3}), Outcome::kSucceeded);
+  EXPECT_TRUE(chunks.reconciled.take_unsealed_read(0));
+
+  chunks.reconciled.record_sent_seal(0);
+  chunks.reconciled.set_unsealable(0, true);
+  EXPECT_EQ(ReadMachine(chunks, {0, kRange}).advance_state(now).outcome,
+            Outcome::kNeedsReconciliation);
+}
+
+TEST_F(ReadMachineTest, UnsealedReadThatMeetsASilentMemberOutlastsTheReconciliation) {
+  chunks.reconciled.set_unsealable(0, true);
+  ReadMachine machine(chunks, {0, kRange});
+  machine.advance_state(now);
+  make_silent(2);
+  EXPECT_EQ(machine.advance_state(now).outcome, Outcome::kNeedsReconciliation);
+  EXPECT_FALSE(chunks.reconciled.is_unsealable(0));
+  chunks.reconciled.set_unsealable(0, true);
+  EXPECT_TRUE(machine.may_succeed_without_seal());
+}
+
 TEST_F(ReadMachineTest, AsksAMemberThatLackedABlockOnlyForVersionsUntilItMatches) {
   const ReadActions start = read.advance_state(now);
   const MemberMask outdated = start.request_data;

@@ -12,10 +12,14 @@ using Outcome = ReconcileActions::Outcome;
 constexpr Duration kBackgroundStepTimeout = std::chrono::milliseconds(500);
 /// A further digest may make the merge needless, or add the only source that a member reaches.
 constexpr Duration kMinGracePeriodBeforeMerge = std::chrono::milliseconds(8);
+/// Between merges that lack space while a member is absent. Each fetches data in vain.
+constexpr Duration kMaxBlockedMergeDelay = std::chrono::seconds(2);
 constexpr std::uint32_t kMaxTimeoutDoublingCount = 8;
 constexpr std::uint32_t kMaxObsoleteRoundCount = 32;
 /// The reconciliation fails after this many permanent failures, by when each quorum has been tried.
 constexpr std::uint32_t kMaxFailedMergeCount = 32;
+/// After this many, each quorum has usually failed once, and reads no longer wait for the seal.
+constexpr std::uint32_t kUnsealableMergeCount = 8;
 constexpr std::uint32_t kMaxBackgroundRoundCount = 8;
 /// Servers do not pace these merges, and each may copy a whole chunk.
 constexpr std::uint32_t kMaxBackgroundMergeCount = 16;
@@ -69,9 +73,17 @@ ReconcileActions ReconcileMachine::handle_reply(RequestTag tag, const Result<Dig
   // quorum without a merge.
   if (is_merge_impossible && !is_every_member_present_) {
     chunks_.reconciled.record_blocked_merge(chunk_index_, lacks_space);
-  } else if (is_merge_impossible && ++failed_merge_count_ == kMaxFailedMergeCount) {
-    error_ = reply.error();
-    return {.outcome = Outcome::kFailed};
+    if (lacks_space) {
+      blocked_merge_end_time_ = now + std::min((now - start_time_) / 8, kMaxBlockedMergeDelay);
+    }
+  } else if (is_merge_impossible) {
+    if (++failed_merge_count_ >= kUnsealableMergeCount && lacks_space) {
+      chunks_.reconciled.set_unsealable(chunk_index_, true);
+    }
+    if (failed_merge_count_ == kMaxFailedMergeCount) {
+      error_ = reply.error();
+      return {.outcome = Outcome::kFailed};
+    }
   }
   return advance_state(now);
 }
@@ -102,6 +114,7 @@ ReconcileActions ReconcileMachine::continue_draining(TimePoint now) {
     return {{.deadline = deadline}, now < deadline ? Outcome::kPending : Outcome::kPostponed};
   }
   enter_state(State::kComparing, chunks_.locate_chunk(chunk_index_), now);
+  chunks_.reconciled.take_unsealed_read(chunk_index_);
   if (priority_ == ReconcilePriority::kBackground &&
       chunks_.reconciled.requires_seal(chunk_index_)) {
     priority_ = ReconcilePriority::kSnapshot;
@@ -139,6 +152,9 @@ ReconcileActions ReconcileMachine::evaluate_digests(TimePoint now) {
   }
   if (agreed_digest) {
     return start_sealing(*agreed_digest, now);
+  }
+  if (!is_every_member_present_ && now < blocked_merge_end_time_) {
+    return fail_round(now);
   }
   if (!is_for_guest() && chunks_.load.background_merge_count >= kMaxBackgroundMergeCount) {
     return {.outcome = Outcome::kPostponed};
@@ -186,6 +202,11 @@ ReconcileActions ReconcileMachine::continue_merging(TimePoint now) {
 ReconcileActions ReconcileMachine::start_sealing(Digest digest, TimePoint now) {
   KOBALT_CHECK(!chunks_.pending_writes.has_unacknowledged_write(chunk_index_) ||
                is_mutated("r6_seal_over_pending_write"));
+  // From here on, reads wait for the seal, so that they cannot abort every round.
+  chunks_.reconciled.set_unsealable(chunk_index_, false);
+  if (chunks_.reconciled.take_unsealed_read(chunk_index_)) {
+    return fail_round(now);
+  }
   seal_ = {chunks_.allocate_seal_version(chunk_index_).sequence, digest};
   // This seal may reach a member at any later time, so only a newer one decides the chunk.
   chunks_.reconciled.record_sent_seal(chunk_index_);

@@ -119,6 +119,8 @@ class ReconcileMachine {
   TimePoint step_time_;
   /// When the next round starts, or the members that have failed in this step are asked again.
   TimePoint retry_time_ = TimePoint::min();
+  /// No merge starts before this time, unless every member has reported a digest.
+  TimePoint blocked_merge_end_time_ = TimePoint::min();
   /// The replies of this step.
   DigestTally tally_;
   Seal seal_;

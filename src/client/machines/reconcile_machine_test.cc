@@ -66,6 +66,19 @@ TEST_F(ReconcileMachineTest, FailedSealReleasesWritesAndRequiresNewerSeal) {
   EXPECT_GT(machine.get_seal().sequence, first_sequence);
 }
 
+TEST_F(ReconcileMachineTest, DigestsFromBeforeAnUnsealedReadAreNotSealed) {
+  chunks.reconciled.set_unsealable(0, true);
+  machine.advance_state(now);
+  chunks.reconciled.record_unsealed_read(0);
+  const ReconcileActions failure = send_replies(machine, {7, 7, 8});
+  EXPECT_TRUE(failure.request_seals.none());
+  EXPECT_FALSE(chunks.reconciled.is_unsealable(0));
+
+  now = failure.deadline;
+  machine.advance_state(now);
+  EXPECT_EQ(send_replies(machine, {7, 8, 8}).request_seals, 0b111);
+}
+
 TEST_F(ReconcileMachineTest, RefusedSealWaitsForSlowMemberWithoutDoubledTimeout) {
   for (int round_index = 0; round_index < 16; ++round_index) {
     now += kMaxPollInterval;

@@ -6,8 +6,9 @@
 
 namespace kobalt {
 
-void ReadQuorum::start_attempt(const ReplicaSet& replica_set) {
+void ReadQuorum::start_attempt(const ReplicaSet& replica_set, bool needs_all_members) {
   replica_set_ = replica_set;
+  required_ = needs_all_members ? replica_set.get_all_members() : MemberMask();
   sufficient_ = pending_ = failed_ = replied_ = data_requested_ = data_received_ = {};
   replies_.clear();
 }
@@ -51,6 +52,17 @@ MemberMask ReadQuorum::select_outdated(const ChunkFragment& result) const {
     members[reply.member_index] = !has_same_versions(reply.fragment, result);
   }
   return members;
+}
+
+bool ReadQuorum::has_final_result(BlockRange range) const {
+  if (replied_ != replica_set_.get_all_members()) {
+    return false;
+  }
+  absl::InlinedVector<const ChunkFragment*, kMaxMemberCount> fragments(replies_.size());
+  for (const Reply& reply : replies_) {
+    fragments[reply.member_index] = &reply.fragment;
+  }
+  return is_result_final(fragments, range, replica_set_);
 }
 
 bool ReadQuorum::has_unknown_block() const {

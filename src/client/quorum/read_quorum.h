@@ -12,7 +12,8 @@ namespace kobalt {
 /// Rule R7: the replies to one read in one epoch. A member has at most one request pending.
 class ReadQuorum {
  public:
-  void start_attempt(const ReplicaSet& replica_set);
+  /// With `needs_all_members`, only the replies of all members are decisive.
+  void start_attempt(const ReplicaSet& replica_set, bool needs_all_members = false);
 
   /// Rule R8: the reply of any one of `members` counts as a quorum.
   void set_sufficient_members(MemberMask members) { sufficient_ = members; }
@@ -26,7 +27,8 @@ class ReadQuorum {
 
   /// Returns whether the replies of `members` decide the highest version of each block.
   [[nodiscard]] bool is_decisive(MemberMask members) const {
-    return (members & sufficient_).any() || replica_set_.has_quorum(members);
+    return (members & sufficient_).any() ||
+           (replica_set_.has_quorum(members) && (required_ & ~members).none());
   }
   /// Returns the result, once a quorum has replied and the replies include the data.
   [[nodiscard]] std::optional<ChunkFragment> resolve_replies(BlockRange range,
@@ -34,6 +36,9 @@ class ReadQuorum {
 
   /// Returns the members whose replies have other versions than `result`.
   [[nodiscard]] MemberMask select_outdated(const ChunkFragment& result) const;
+
+  /// Whether all members have replied, and is_result_final holds.
+  [[nodiscard]] bool has_final_result(BlockRange range) const;
 
   /// Returns whether a reply has a block as unknown.
   [[nodiscard]] bool has_unknown_block() const;
@@ -59,6 +64,7 @@ class ReadQuorum {
 
   ReplicaSet replica_set_;
   MemberMask sufficient_;
+  MemberMask required_;
   MemberMask pending_;
   MemberMask failed_;
   MemberMask replied_;

@@ -6,7 +6,6 @@
 
 #include "base/fragment_blocks.h"
 #include "base/mutation.h"
-#include "client/quorum/replica_set.h"
 
 namespace kobalt {
 namespace {
@@ -59,7 +58,47 @@ BlockView select_newest(std::span<const BlockView> views) {
   return newest;
 }
 
+Version get_content_version(const BlockView& view) {
+  return view.extent != nullptr ? view.extent->version : Version();
+}
+
+bool is_block_final(std::span<const BlockView> views, const ReplicaSet& replica_set) {
+  const Version version = get_content_version(select_newest(views));
+  std::optional<Version> rival_version;
+  for (const BlockView& view : views) {
+    if (get_content_version(view) != version) {
+      rival_version = std::max(rival_version.value_or(Version()), view.effective_version);
+    }
+  }
+  MemberMask holders;
+  for (std::size_t index = 0; index < views.size(); ++index) {
+    const BlockView& view = views[index];
+    holders[index] = get_content_version(view) == version &&
+                     (view.extent == nullptr || view.extent->content != BlockContent::kUnknown) &&
+                     (!rival_version || view.effective_version > *rival_version);
+  }
+  return replica_set.has_quorum(holders) || is_mutated("r6_read_unsealed_single_copy");
+}
+
 }  // namespace
+
+bool is_result_final(std::span<const ChunkFragment* const> replies, BlockRange range,
+                     const ReplicaSet& replica_set) {
+  absl::InlinedVector<FragmentCursor, kMaxMemberCount> cursors;
+  for (const ChunkFragment* reply : replies) {
+    cursors.emplace_back(*reply);
+  }
+  for (std::uint32_t block = range.first_block; block < range.get_end_block(); ++block) {
+    absl::InlinedVector<BlockView, kMaxMemberCount> views;
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      views.push_back(make_block_view(cursors[index].read_block(block), replies[index]->seal));
+    }
+    if (!is_block_final(views, replica_set)) {
+      return false;
+    }
+  }
+  return true;
+}
 
 bool has_same_versions(const ChunkFragment& left, const ChunkFragment& right) {
   return std::ranges::equal(left.extents, right.extents, [](const auto& first, const auto& second) {

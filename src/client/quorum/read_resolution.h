@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/chunk_fragment.h"
+#include "client/quorum/replica_set.h"
 
 namespace kobalt {
 
@@ -17,6 +18,12 @@ enum class ReadContent : std::uint8_t { kData, kVersionsOnly };
 /// it is nullopt if no reply carries the data of such a block; older data is never substituted.
 [[nodiscard]] std::optional<ChunkFragment> resolve_read(
     std::span<const ChunkFragment* const> replies, BlockRange range, ReadContent content);
+
+/// Rule R6: returns whether no merge and no lost member can change the result of `replies`, which
+/// has one of each member, by index. For each block, a quorum must have the result and outrank the
+/// rest.
+[[nodiscard]] bool is_result_final(std::span<const ChunkFragment* const> replies, BlockRange range,
+                                   const ReplicaSet& replica_set);
 
 /// Returns the bytes of `range`, with zeros for the blocks that are not kData.
 [[nodiscard]] Buffer expand_fragment(ChunkFragment fragment, BlockRange range);

@@ -31,7 +31,18 @@ void ReconciledChunks::record_blocked_merge(ChunkIndex chunk_index, bool lacks_s
   }
 }
 
+void ReconciledChunks::set_unsealable(ChunkIndex chunk_index, bool is_unsealable) {
+  if (is_unsealable && is_unclean(chunk_index) && !chunks_with_sent_seal_.contains(chunk_index)) {
+    unsealable_chunks_.insert(chunk_index);
+  } else {
+    unsealable_chunks_.erase(chunk_index);
+  }
+}
+
 void ReconciledChunks::mark_reconciled(ChunkIndex chunk_index) {
+  unsealable_chunks_.erase(chunk_index);
+  chunks_with_sent_seal_.erase(chunk_index);
+  chunks_with_unsealed_read_.erase(chunk_index);
   written_blocks_.erase(chunk_index);
   chunks_with_full_member_.erase(chunk_index);
   unsealed_.erase(chunk_index);

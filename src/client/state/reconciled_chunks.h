@@ -61,6 +61,14 @@ class ReconciledChunks {
   [[nodiscard]] bool has_full_member(ChunkIndex chunk_index) const {
     return chunks_with_full_member_.contains(chunk_index);
   }
+  /// Returns whether no quorum has room for the chunk's merge, although every member has replied.
+  [[nodiscard]] bool is_unsealable(ChunkIndex chunk_index) const {
+    return unsealable_chunks_.contains(chunk_index);
+  }
+  /// Returns whether the replies of all members may show that no interrupted write changes `range`.
+  [[nodiscard]] bool allows_unsealed_reads(ChunkIndex chunk_index, BlockRange range) const {
+    return is_unsealable(chunk_index) && !has_abandoned_write(chunk_index, range);
+  }
   /// Requires allows_rewrites. Returns the blocks to which a write has begun since that holds.
   [[nodiscard]] const BlockMask& get_written_blocks(ChunkIndex chunk_index) const {
     return written_blocks_.at(chunk_index);
@@ -84,7 +92,21 @@ class ReconciledChunks {
       chunk->second |= to_block_mask(range);
     }
   }
-  void record_sent_seal(ChunkIndex chunk_index) { unsealed_.try_emplace(chunk_index); }
+  void record_sent_seal(ChunkIndex chunk_index) {
+    unsealed_.try_emplace(chunk_index);
+    chunks_with_sent_seal_.insert(chunk_index);
+    unsealable_chunks_.erase(chunk_index);
+  }
+  /// A chunk is never unsealable once a seal has been sent, which may still reach a member.
+  void set_unsealable(ChunkIndex chunk_index, bool is_unsealable);
+  /// A seal of digests from before such a read could outrank its result.
+  void record_unsealed_read(ChunkIndex chunk_index) {
+    chunks_with_unsealed_read_.insert(chunk_index);
+  }
+  /// Returns whether there was such a read since the previous call.
+  bool take_unsealed_read(ChunkIndex chunk_index) {
+    return chunks_with_unsealed_read_.erase(chunk_index) > 0;
+  }
   void mark_reconciled(ChunkIndex chunk_index);
 
   /// A chunk has at most one reconciliation at a time.
@@ -108,6 +130,9 @@ class ReconciledChunks {
   /// Has an entry for each unclean chunk whose merge was blocked.
   absl::btree_map<ChunkIndex, BlockMask> written_blocks_;
   absl::btree_set<ChunkIndex> chunks_with_full_member_;
+  absl::btree_set<ChunkIndex> unsealable_chunks_;
+  absl::btree_set<ChunkIndex> chunks_with_sent_seal_;
+  absl::btree_set<ChunkIndex> chunks_with_unsealed_read_;
   std::uint64_t abandoned_write_count_ = 0;
   /// Has an entry for each reconciliation in progress.
   absl::flat_hash_map<ChunkIndex, bool> holds_writes_;
