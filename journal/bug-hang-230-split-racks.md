@@ -9,6 +9,7 @@
 - **Fix.** Each half covers a case that the other does not.
   1. `EchoComparison`: a follower takes over if for four election timeouts it hears more servers or gateways, and no fewer of the other kind.
   2. `assess_split_racks`: if a replacement or a drain would give up the separation of racks, servers or gateways probe the rack. While it answers, it stays.
+     A gateway's probe counts only if that gateway fails to reach another rack, so a server that only its own machine's gateway reaches is still drained.
      This protects the guests if the third rack has no monitor. The longest I/O in both scripts was 30 ms.
 - **Cost.** With three racks, the rebuild of a whole dead rack begins at least 8 s after its failure, which matters only with a shorter `rebuild_delay`.
   A rack that runs, but only some servers reach, is not rebuilt until an operator removes it; status says so.

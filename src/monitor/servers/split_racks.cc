@@ -38,7 +38,11 @@ absl::btree_set<ServerId> assess_split_racks(const ClusterState& state, ServerTr
     }
   }
   std::erase_if(suspect_ids, [&](ServerId server_id) {
-    return receiving_racks.size() >= kReplicaCount || receiving_racks.contains(get_rack(server_id));
+    const std::size_t own_count = receiving_racks.count(get_rack(server_id));
+    // A split makes every server of a rack down. It may make only some unreachable, and the rest
+    // may lack the room for their copies.
+    return receiving_racks.size() - own_count >= kReplicaCount ||
+           (own_count > 0 && !tracker.is_up(server_id));
   });
   // In a large rack, each server is probed too rarely to decide for itself.
   absl::btree_set<std::uint32_t> split_racks;

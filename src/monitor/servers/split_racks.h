@@ -9,7 +9,7 @@
 
 namespace kobalt {
 
-/// Sets ServerAssessment::needs_probe for the servers whose replacement would give up the
+/// Sets ServerAssessment::needs_probe for the servers whose replacement could give up the
 /// separation of racks. Returns those of them whose rack has answered a probe.
 absl::btree_set<ServerId> assess_split_racks(const ClusterState& state, ServerTracker& tracker);
 

@@ -53,7 +53,10 @@ class SplitRacksTest : public MonitorFixture {
         for (const auto& target : last_orders.targets()) {
           proto::LinkSample& sample = *report.add_samples();
           sample.set_server_id(target.server_id());
-          sample.set_echo_count(network(rack, static_cast<int>(target.server_id() % 3)) ? 1 : 0);
+          sample.set_echo_count(target.server_id() == reachable_server_id ||
+                                        network(rack, static_cast<int>(target.server_id() % 3))
+                                    ? 1
+                                    : 0);
         }
         last_orders = table.handle_report(report);
       }
@@ -73,6 +76,8 @@ class SplitRacksTest : public MonitorFixture {
   MembershipPolicy policy{tracker, options};
   LinkTable table{state, tracker};
   std::map<ProberId, proto::ProbeOrders> orders;
+  /// Every prober reaches it.
+  ServerId reachable_server_id = 0;
 };
 
 TEST_F(SplitRacksTest, RackIsReplacedOnlyOnceNoServerReachesIt) {
@@ -101,8 +106,8 @@ TEST_F(SplitRacksTest, RackIsReplacedIfThreeOthersRemain) {
   EXPECT_TRUE(is_replaced(1) && is_replaced(4));
 }
 
-TEST_F(SplitRacksTest, RackIsEvacuatedOnlyOnceNoGatewayReachesIt) {
-  for (const char* name : {"1", "2", "5", "8"}) {
+TEST_F(SplitRacksTest, RackIsEvacuatedOnlyOnceNoGatewayNeedsIt) {
+  for (const char* name : {"1", "2", "3", "5", "8"}) {
     orders[{.gateway_name = name}];
   }
   run_cluster(60s, {}, is_reachable_in_split);
@@ -111,6 +116,18 @@ TEST_F(SplitRacksTest, RackIsEvacuatedOnlyOnceNoGatewayReachesIt) {
   orders.erase({.gateway_name = "1"});
   run_cluster(20s, {}, is_reachable_in_split);
   EXPECT_TRUE(tracker.get_view(1).assessment.is_evacuated);
+}
+
+TEST_F(SplitRacksTest, UnreachableServerStaysAlthoughItsRackHasAnotherReceiver) {
+  add_server(7, 1);
+  for (const char* name : {"1", "2", "5", "8"}) {
+    orders[{.gateway_name = name}];
+  }
+  reachable_server_id = 7;
+  run_cluster(60s, {}, is_reachable_in_split);
+  ASSERT_EQ(table.get_reachability(1), Reachability::kUnreachable);
+  ASSERT_EQ(table.get_reachability(7), Reachability::kReachable);
+  EXPECT_FALSE(tracker.get_view(1).assessment.is_evacuated);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/map_lookup.h"
 #include "base/mutation.h"
 #include "monitor/gateways/report_batching.h"
 #include "protocol/messages/probe_methods.h"
@@ -44,6 +45,17 @@ LinkState classify_sample(const proto::LinkSample& sample) {
   }
   return Duration(sample.min_round_trip_nanoseconds()) >= kLateRoundTrip ? LinkState::kLate
                                                                          : LinkState::kGood;
+}
+
+/// If so, the prober may need `server_id` for its quorums.
+bool has_failed_link_to_other_rack(const absl::btree_map<ServerId, Link>& links,
+                                   const ClusterMap& map, ServerId server_id) {
+  const ServerEntry* server = find_value(map.servers, server_id);
+  return server != nullptr && std::ranges::any_of(links, [&](const auto& entry) {
+           const ServerEntry* other = find_value(map.servers, entry.first);
+           return entry.second.state == LinkState::kFailed && other != nullptr &&
+                  (other->rack != server->rack || other->site != server->site);
+         });
 }
 
 }  // namespace
@@ -105,7 +117,9 @@ void LinkTable::record_sample(const ProberId& prober_id, const proto::LinkSample
   const auto server_id = static_cast<ServerId>(sample.server_id());
   const Duration now = tracker_.get_running_time();
   if (sample.echo_count() > 0 &&
-      absl::c_binary_search(requested_ids_[prober_id.is_gateway()], server_id)) {
+      absl::c_binary_search(requested_ids_[prober_id.is_gateway()], server_id) &&
+      (!prober_id.is_gateway() ||
+       has_failed_link_to_other_rack(links_.at(prober_id), state_.get_map(), server_id))) {
     reply_times_[server_id] = now;
   }
   if (!is_up(server_id)) {

@@ -33,7 +33,7 @@ class LinkTable {
   [[nodiscard]] bool awaits_verification(ServerId server_id) const;
   [[nodiscard]] Reachability get_reachability(ServerId server_id) const;
   /// Whether a server with ServerAssessment::needs_probe has recently answered another server if it
-  /// is down, or a gateway if it is up.
+  /// is down, or, if it is up, a gateway that fails to reach another rack.
   [[nodiscard]] bool is_partly_reachable(ServerId server_id) const {
     return reply_times_.contains(server_id);
   }
