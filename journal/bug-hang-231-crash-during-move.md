@@ -10,6 +10,6 @@
 - **Cost.** A restart during a rebalance discards the partial copies of the moves in which that server stays. Finished copies are kept.
 - **Not chosen.** Changing the target to keep the leaving replica would save the partial copy, but a new leader could not tell that target from one to commit.
   Dropping only when a guest reports a wait would add the seconds until that report.
-- **What remains.** If only the link between the gateway and the staying replica is cut, the monitors see no reason for the drop.
+- **What remains.** If only the link between the gateway and the staying replica is cut, the monitors see no reason for the drop: [HANG-421](bug-hang-421-move-with-link-cut.md).
 - **Tests.** `test_read_after_a_crash_does_not_wait_for_a_move_with_a_replica_down` in `tests/cluster/test_moves.py`, and
   `ReconfigurationTest.DropsRebalanceWithUnfilledTargetWhileAStayingReplicaIsAbsent`.
