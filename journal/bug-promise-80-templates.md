@@ -10,6 +10,7 @@
   are ignored.
 - **A similar case:** If the origin was deleted during the upload, the aborted template's packs stayed, since nothing collects that family
   again. The job now does.
-- **Remains:** If a worker dies during a template's upload and the clone is deleted too, no job knows the origin. The partial upload stays until the
-  next backup of the origin or of another clone.
+- **Pending templates:** If a worker dies during the upload and the clone is deleted too, no job knows the origin, and there is no manifest. The
+  first version locked the volume's origins and aborted whatever was pending there, which missed this case. A template's permit now has its
+  job's id. Release 0.3.0 checks only that a permit exists.
 - **Tests:** `test_backup_bases.py`, and `test_cancellation_cleans_up_after_a_dead_worker`.

@@ -51,14 +51,19 @@ Result<void> check_not_condemned(const Repository& repository, BackupId id) {
   });
 }
 
+/// The content of a template's permit. It tells whose a pending one is.
+std::string format_template_owner(std::uint64_t job_id) { return fmt::format("{:016x}", job_id); }
+
 /// Once this succeeds, no collection deletes what `base` refers to.
 Result<void> begin_backup(const Repository& repository, const StoredBackup& backup,
                           const StoredBackup* base) {
   ObjectStore& store = repository.get_store();
   const std::string& template_id = backup.manifest.template_id();
+  const std::string owner =
+      backup.manifest.is_template() ? format_template_owner(backup.manifest.job_id()) : "";
   // The permit is first, so that no abort can delete it before it exists.
   Result<void> result =
-      store.put_object(get_record_key(backup.id, Kind::kPermit), {}).and_then([&] {
+      store.put_object(get_record_key(backup.id, Kind::kPermit), to_byte_span(owner)).and_then([&] {
         return store.put_object(get_record_key(backup.id, Kind::kBegin), to_byte_span(template_id));
       });
   // A collection deletes a permit without a begin record. This spares the upload in that case.
@@ -524,6 +529,24 @@ Result<void> release_job_templates(const Repository& repository, BackupListing l
   });
   for (const BackupId id : ids) {
     result = result.and_then([&] { return release_template(repository, id); });
+  }
+  std::set<std::uint64_t> garbage_families;
+  for (const auto& [id, records] : listing) {
+    const bool is_own =
+        records.is_pending() &&
+        repository.get_store().get_object(get_record_key(id, Kind::kPermit), {}).value_or("") ==
+            format_template_owner(job_id);
+    if (result && is_own) {
+      result = abort_backup(repository, id);
+    }
+    // An attempt that was repeated has aborted its template without a collection.
+    if (is_own || (records.has_tombstone && !records.has_begin)) {
+      garbage_families.insert(id.family);
+    }
+  }
+  for (const std::uint64_t family : garbage_families) {
+    result = result.and_then(
+        [&] { return collect_garbage(repository, family).map([](bool /*is_collected*/) {}); });
   }
   return result;
 }

@@ -47,7 +47,7 @@ Result<void> abort_pending_backups(const Repository& repository, const BackupLis
 Result<void> release_template(const Repository& repository, BackupId id);
 
 /// Releases the templates of `listing` that the job has begun since `min_start_milliseconds`, a
-/// Unix time.
+/// Unix time, and aborts the pending ones among them.
 Result<void> release_job_templates(const Repository& repository, BackupListing listing,
                                    std::uint64_t job_id, std::uint64_t min_start_milliseconds);
 

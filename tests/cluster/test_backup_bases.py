@@ -55,6 +55,20 @@ def test_template_goes_with_a_clone_that_is_deleted_during_its_upload(target, s3
     assert list(s3.objects) == ["repository"]
 
 
+def test_pending_template_of_a_dead_worker_goes_with_its_clone(target, s3):
+    cluster = target.cluster
+    create_image_and_clone(cluster)
+    with s3.delay_request("PUT", ".manifest") as has_arrived:
+        target.queue_backup("clone")
+        wait_until(has_arrived, "the job has uploaded the template's packs")
+        cluster.kill_processes("backup-1")
+        cluster.run_kobalt("volume", "delete", "clone")
+        cluster.run_kobalt("volume", "trash", "image")
+        cluster.start_processes("backup-1")
+        wait_until(lambda: not list_open_jobs(cluster), "the second attempt has failed")
+        assert list(s3.objects) == ["repository"]
+
+
 def test_template_goes_with_an_origin_that_is_deleted_during_its_upload(target, s3):
     contents = create_image_and_clone(target.cluster)
     with s3.delay_requests("PUT", "packs/") as keys:

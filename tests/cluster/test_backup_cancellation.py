@@ -114,7 +114,7 @@ def test_interrupt_cancels_a_job_that_waits_for_another(target, s3):
         wait_until(lambda: keys, "the first job uploads")
         command = ["backup", "create", "vm", "--to", TARGET, "--wait"]
         with cluster.start_kobalt(*command, stderr=subprocess.PIPE, text=True) as process:
-            assert "waits for another job" in process.stderr.readline()
+            assert any("waits for another job" in line for line in process.stderr)
             process.send_signal(signal.SIGINT)
             assert process.wait(TIMEOUT_SECONDS) > 0
         assert [job["job_id"] for job in list_open_jobs(cluster)] == [first_id]

@@ -183,8 +183,7 @@ Result<void> unlink_group_backups(BackupAttempt& attempt, const Repository& repo
   });
 }
 
-/// Releases the unused templates of earlier attempts, and locks the origins in whose families those
-/// may have left pending ones.
+/// Deletes the pending and the unused templates of earlier attempts.
 void release_earlier_templates(BackupAttempt& attempt, const Repository& repository) {
   const proto::BackupJob& job = attempt.get_job();
   Session& session = attempt.get_session();
@@ -199,7 +198,6 @@ void release_earlier_templates(BackupAttempt& attempt, const Repository& reposit
     for (const proto::Origin& origin : volume->origins()) {
       families.insert(
           repository.derive_family(session.get_config().cluster_id, origin.volume_id()));
-      std::ignore = attempt.lock_origin(origin.volume_id());
     }
   }
   const std::uint64_t min_start_time =
