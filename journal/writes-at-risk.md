@@ -20,6 +20,10 @@ whatever attaches later writes only to this process. A volume without an entry w
 The first version ended a disk's marks only at its registration, if no volume was attached. The simulator showed that a gateway often attaches before the
 rebooted servers register: guests were served, but status still asked for `--confirm-data-loss`, and no rebuild finished. The server now checks every second whether each volume is verified.
 
+A review of the landed version found a hole. The table is sent in pages, ordered by each entry's latest revision. After one page, a server can have a revision
+above a fence and lack that fence, if the entry has changed again. It would settle that revision while it still served the old holder. A disk now settles only
+a revision that a heartbeat has confirmed as complete (`settle_no_partial_table`).
+
 ## A stop without monitors
 
 The obvious fix is a record of the clean stop on the disk. It loses data (`stop_record_on_disk` in `spec/settled_writes.pml`):

@@ -3,7 +3,7 @@
  * monitors have not seen the end of. */
 mtype = { none, later_holder_verifies, later_detach_verifies, unclean_detach_ends_generation,
           later_restart_raises_revision, keep_stopped_disk, stop_clears_mark,
-          resume_without_retraction, stop_record_on_disk };
+          resume_without_retraction, stop_record_on_disk, settle_partial_table };
 
 #define MAX_GENERATION 2
 #define MAX_REVISION 4
@@ -53,6 +53,7 @@ active proctype run_cluster() {
          is_attached = true;
          /* The earlier client runs until a server refuses it, or until this one starts. */
          if :: running_generation = generation :: skip fi
+      :: is_attached && running_generation != 0 -> running_generation = generation
       /* A clean detach. After an unclean one, a pending write may still complete. */
       :: is_attached && running_generation == generation && revision < MAX_REVISION ->
          is_attached = false;
@@ -64,7 +65,8 @@ active proctype run_cluster() {
       :: running_generation = 0
       :: is_running -> known_revision = revision
       :: is_running && (!disk.is_marked || DEFECT == later_restart_raises_revision) ->
-         disk.settled_revision = known_revision
+         /* A page of the table can have a later revision, and lack the volume's entry. */
+         disk.settled_revision = (DEFECT == settle_partial_table -> revision : known_revision)
       :: is_running && write_generation == 0 && running_generation != 0 &&
          (running_generation == generation || known_revision < generation_revision &&
           ended_generation == running_generation && known_revision < end_revision) ->

@@ -29,6 +29,12 @@ void ClusterView::call_at_version(ClusterVersion version, Task task) {
   }
 }
 
+void ClusterView::confirm_revision() {
+  if (!is_table_partial_ || is_mutated("r10_settle_partial_table")) {
+    complete_revision_ = get_generation_revision();
+  }
+}
+
 Result<void> ClusterView::apply_update(const proto::ServerUpdate& update) {
   return apply_generations(update).and_then([&] { return apply_map(update.map_update()); });
 }
@@ -176,6 +182,9 @@ Result<void> ClusterView::apply_generations(const proto::ServerUpdate& update) {
   }
   const std::uint64_t previous_revision = generations_.get_revision();
   return generations_.apply_update(update.generations()).map([&] {
+    if (generations_.get_revision() != previous_revision) {
+      is_table_partial_ = update.generations().is_partial();
+    }
     if (recorder_ && generations_.get_revision() != previous_revision) {
       proto::ViewRecord record;
       // The record borrows the entries, since a copy costs as much as applying them.

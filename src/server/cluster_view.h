@@ -70,6 +70,13 @@ class ClusterView {
   [[nodiscard]] std::uint64_t get_generation_revision() const {
     return generations_.get_revision();
   }
+  /// Returns the last revision of which the server is known to have every change. After a partial
+  /// update, the table lacks those of the entries that have changed again since.
+  [[nodiscard]] std::optional<std::uint64_t> get_complete_revision() const {
+    return complete_revision_;
+  }
+  /// Called after a monitor has answered the server's revision. A peer's table may be partial.
+  void confirm_revision();
   /// Returns the last revision that deleted a volume or changed a layer map.
   [[nodiscard]] std::uint64_t get_deletion_revision() const { return deletion_revision_; }
   [[nodiscard]] bool is_deleted(VolumeId volume_id) const {
@@ -134,6 +141,8 @@ class ClusterView {
   std::optional<std::uint64_t> founding_id_;
   MapHistory history_;
   GenerationTable generations_;
+  bool is_table_partial_ = false;
+  std::optional<std::uint64_t> complete_revision_;
   std::uint64_t deletion_revision_ = 0;
   /// The highest generation seen in a request, which may be ahead of `generations_`.
   absl::flat_hash_map<VolumeId, Generation> seen_generations_;

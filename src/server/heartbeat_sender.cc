@@ -168,6 +168,7 @@ void HeartbeatSender::handle_reply(const proto::HeartbeatReply& reply) {
       timer_.start({}, [this] { send_heartbeat(); });
     }
   }
+  context_.view.confirm_revision();
   if (context_.is_stopping) {
     return;
   }

@@ -255,7 +255,9 @@ def test_server_that_is_stopped_during_its_recovery_moves(start_cluster, tmp_pat
     cluster = start_cluster(servers=3, disks=1, disk_size="64M", partitions=16)
     arguments = get_command_line(cluster, "server-1")
     arguments[arguments.index("--address") + 1] = get_other_address(cluster, "server-1")
-    cluster.kill_processes("server-1", "server-2")
+    # A copy waits only while a volume's holder may have lost a write.
+    cluster.create_and_attach_volume(VOLUME_BYTES)
+    cluster.kill_processes("server-1", "server-2", "gateway-1")
     delete_position_files(cluster)
     cluster.try_start_processes("server-1", "--timeout=1s")
     wait_for_give_up_command(cluster)
@@ -264,7 +266,7 @@ def test_server_that_is_stopped_during_its_recovery_moves(start_cluster, tmp_pat
     log_path = tmp_path / "moved.log"
     with run_server(arguments, log_path):
         wait_until(lambda: "recovering=true" in log_path.read_text(), "it continues its recovery")
-        cluster.start_processes("server-2")
+        cluster.start_processes("server-2", "gateway-1")
         cluster.wait_until_healthy()
 
 

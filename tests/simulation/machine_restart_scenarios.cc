@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/messages/repair_methods.h"
+#include "protocol/messages/server_methods.h"
 #include "simulation/disk_steps.h"
 #include "simulation/scenario.h"
 #include "simulation/scenario_steps.h"
@@ -74,6 +75,49 @@ void verify_volume_after_snapshot_during_reboot(Scheduler& scheduler) {
   restarted->start_process();
   simulation.workload.cover_volumes(OperationKind::kRead);
   simulation.workload.cover_volumes(OperationKind::kWrite);
+  simulation.require_convergence();
+}
+
+/// A server gets one page of the table. It skips a fence, because that entry has changed again.
+void settle_no_partial_table(Scheduler& scheduler) {
+  Parameters parameters =
+      disable_rebuilds(generate_one_partition_parameters(scheduler, kServerCount));
+  parameters.monitor.generation_page_size = 1;
+  Simulation simulation(scheduler, parameters);
+  Cluster& cluster = simulation.cluster;
+  ServerNode& server = *write_and_settle(simulation)[0];
+  const ReplicaContext& context = *server.find_context();
+  const std::uint64_t revision = context.view.get_generation_revision();
+  // Only the reply to a heartbeat gives the server an update.
+  server.set_loss_probability(kStageUpdate.id, 1);
+  for (ServerNode& peer : cluster.get_servers()) {
+    set_separated(simulation, server, peer, &peer != &server);
+  }
+  set_separated_from_monitors(simulation, server, true);
+  move_attachment(simulation);
+  scheduler.run_for(5s);
+  simulation.workload.cover_volume(simulation.workload.create_volume(parameters.workload),
+                                   OperationKind::kRead);
+  Workload::VolumeSlot& slot = get_first_volume(simulation);
+  proto::SnapshotRequest request;
+  request.set_name(slot.volume.get_name() + "@first");
+  cluster.get_operator().execute_request(kCreateSnapshot, request);
+  scheduler.run_for(5s);
+  // The next leader has no log of the single changes.
+  std::ranges::for_each(cluster.get_monitors(), &Node::crash_process);
+  std::ranges::for_each(cluster.get_monitors(), &Node::start_process);
+  const Generation generation =
+      cluster.get_operator().fetch_volume(slot.volume.get_name()).generation();
+  scheduler.run_for(5s);
+  require_condition(context.view.get_generation_revision() == revision, "the server is behind");
+  set_separated_from_monitors(simulation, server, false);
+  scheduler.run_until([&] { return context.view.get_generation_revision() > revision; });
+  set_separated_from_monitors(simulation, server, true);
+  scheduler.run_for(2s);
+  require_condition(
+      context.view.get_issued_generation(slot.volume_id) == generation ||
+          context.partitions.get_disk(0).get_record().settled_generation_revision() == revision,
+      "the disk settles no revision whose fence the server lacks");
   simulation.require_convergence();
 }
 
@@ -222,6 +266,7 @@ void restart_with_absent_disk(Scheduler& scheduler) {
 std::vector<Scenario> list_machine_restart_scenarios() {
   return {
       {"verify_volume_after_snapshot_during_reboot", verify_volume_after_snapshot_during_reboot},
+      {"settle_no_partial_table", settle_no_partial_table},
       {"drain_after_past_power_cut", drain_after_past_power_cut},
       {"verify_volume_beside_older_marks", verify_volume_beside_older_marks},
       {"serve_idle_volumes_after_power_cut", serve_idle_volumes_after_power_cut},

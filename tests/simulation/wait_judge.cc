@@ -105,7 +105,9 @@ void WaitJudge::record_progress(ServerNode& server, ServerHistory& history) cons
   if (context == nullptr) {
     return;
   }
-  if (!history.sampled_generations || now - history.sample_time >= kSettlingTime) {
+  // A disk settles no revision that only a peer has supplied.
+  if (context->view.get_complete_revision() == context->view.get_generation_revision() &&
+      (!history.sampled_generations || now - history.sample_time >= kSettlingTime)) {
     if (history.sampled_generations) {
       history.settled_generations = *history.sampled_generations;
     }

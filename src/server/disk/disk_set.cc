@@ -583,8 +583,9 @@ void DiskSet::maintain_disks() {
   for (Disk* disk : disks_) {
     if (disk->is_serving()) {
       disk->maintain_store();
-      disk->settle_generations(view_.get_generation_revision(),
-                               view_.is_enabled(Feature::kEndedGenerations));
+      if (const std::optional<std::uint64_t> revision = view_.get_complete_revision()) {
+        disk->settle_generations(*revision, view_.is_enabled(Feature::kEndedGenerations));
+      }
     } else if (!is_listed(*disk) && !has_absent_disk()) {
       disk->release_device();
     } else if (has_registration_ && disk->needs_erasure() && !disk->is_opening() &&
