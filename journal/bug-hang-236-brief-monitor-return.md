@@ -13,4 +13,5 @@
 - **What remains.** If the monitors tell the servers of the new generation and fail before their reply reaches the gateway, the volume waits for them. The
   gateway cannot tell its own new generation from that of a standby which has joined and taken over.
 - **Cost.** The new attachment is never clean, so it checks each chunk again. The holder verifies restarted disks 2 s later.
-- **Test.** `test_volumes_keep_serving_if_the_monitor_returns_and_fails_again` and `test_volume_serves_while_its_next_generation_waits_for_a_commit`.
+- **Test.** `test_volumes_keep_serving_if_the_monitor_returns_and_fails_again` and `test_volume_serves_while_its_next_generation_waits_for_a_commit`. The
+  scenario `fail_monitors_during_replacement` detects the mutation `r14_stop_before_replacement`.

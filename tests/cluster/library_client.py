@@ -27,9 +27,11 @@ class LibraryClient:
     def __exit__(self, *_):
         self.library.kobalt_destroy_client(self.client)
 
-    def submit_attach(self, name):
+    def submit_attach(self, name, flags=0):
         volume = ctypes.byref(self.volume)
-        assert self.library.kobalt_submit_attach(self.client, name.encode(), 0, volume, None) == 0
+        assert (
+            self.library.kobalt_submit_attach(self.client, name.encode(), flags, volume, None) == 0
+        )
 
     def submit_write(self, offset_bytes, data):
         offset, size = ctypes.c_uint64(offset_bytes), ctypes.c_size_t(len(data))

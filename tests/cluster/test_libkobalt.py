@@ -18,6 +18,7 @@ EXAMPLE_PATH = BIN_DIRECTORY.parent / "examples/write_and_read"
 APPLICATION_PATH = BIN_DIRECTORY.parent / "test/libkobalt_application"
 VOLUME_BYTES = 32 * MIB
 ATTACH_TIMEOUT_SECONDS = 30
+ATTACH_FORCE = 1
 
 
 @pytest.fixture
@@ -60,12 +61,17 @@ def test_application_that_polls_once_a_second_attaches(cluster):
     run_command("env", f"KOBALT_CONFIG={cluster.config_path}", APPLICATION_PATH, "poll")
 
 
-def test_attach_outlasts_a_pause(cluster):
-    with LibraryClient(cluster.config_path) as client:
+def test_attach_outlasts_a_pause_but_fences_no_later_holder(cluster):
+    cluster.create_volume("taken", MIB)
+    with LibraryClient(cluster.config_path) as client, LibraryClient(cluster.config_path) as forcer:
         client.submit_attach("disk")
         assert client.wait_for_completion(0) is None
+        forcer.submit_attach("taken", ATTACH_FORCE)
         time.sleep(ATTACH_TIMEOUT_SECONDS + 1)
+        cluster.attach_volume("taken")
         assert client.wait_for_completion(TIMEOUT_SECONDS) == 0
+        assert forcer.wait_for_completion(TIMEOUT_SECONDS) == -errno.ETIMEDOUT
+    assert cluster.query_json("volume", "info", "taken")["holder"] == "gateway-1"
 
 
 def test_detach_waits_for_an_earlier_drain(cluster):

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/messages/block_messages.h"
+#include "protocol/messages/monitor_methods.h"
 #include "protocol/messages/repair_methods.h"
 #include "protocol/messages/server_methods.h"
 #include "simulation/exported_guest.h"
@@ -123,6 +124,35 @@ void restart_gateway_beside_silent_servers(Scheduler& scheduler) {
     require_condition(guest.try_cover(kRead, 5s), "silent servers do not delay the successor");
   }
   require_new_generation(simulation, guest, 1);
+}
+
+/// The monitors return, and fail again before they grant the continued attachment's replacement.
+/// The grant then arrives at a random point among the guest's requests.
+void fail_monitors_during_replacement(Scheduler& scheduler) {
+  Simulation simulation(scheduler, generate_resumption_parameters(scheduler));
+  ExportedGuest guest(simulation);
+  auto& monitors = simulation.cluster.get_monitors();
+  guest.require_cover(kWrite);
+  const Generation generation = guest.get_fleet().fetch_volume().generation();
+  crash_monitors(simulation);
+  restart_process(guest.get_gateway());
+  guest.require_cover(kWrite);
+
+  lose_requests(monitors, kAttachVolume.id);
+  std::ranges::for_each(monitors, &Node::start_process);
+  scheduler.run_for(20s);
+  require_condition(guest.try_cover(kRead, 1s), "the volume serves while its attach is pending");
+  crash_monitors(simulation);
+  require_condition(guest.try_cover(kWrite, 1s), "it serves after the monitors have failed again");
+
+  std::ranges::for_each(monitors, &Node::clear_loss_probabilities);
+  std::ranges::for_each(monitors, &Node::start_process);
+  simulation.cluster.wait_until("the replacement is granted", [&] {
+    guest.start_operations(kWrite);
+    guest.require_cover(kRead);
+    return guest.get_fleet().fetch_volume().generation() > generation;
+  });
+  require_new_generation(simulation, guest, generation);
 }
 
 void stop_gateway_around_monitor_outage(Scheduler& scheduler) {
@@ -458,6 +488,7 @@ std::vector<Scenario> list_resumption_scenarios() {
   return {{"restart_gateway_without_monitors", restart_gateway_without_monitors},
           {"delay_writes_of_crashed_gateway", delay_writes_of_crashed_gateway},
           {"restart_gateway_beside_silent_servers", restart_gateway_beside_silent_servers},
+          {"fail_monitors_during_replacement", fail_monitors_during_replacement},
           {"stop_gateway_around_monitor_outage", stop_gateway_around_monitor_outage},
           {"restart_fenced_gateway_without_monitors", restart_fenced_gateway_without_monitors},
           {"restore_etcd_under_continued_attachment", restore_etcd_under_continued_attachment},

@@ -258,6 +258,9 @@ void SharedVolume::replace_attachment() {
   replacement_ = Replacement::kPending;
   // The request releases its lease.
   attachment_->stop_renewals();
+  if (is_mutated("r14_stop_before_replacement")) {
+    drop_attachment();
+  }
   request_attachment();
 }
 

@@ -372,6 +372,10 @@ void Connection::handle_close(const Error& /*error*/) {
     scan_for_disconnect();
   }
   if (!has_disconnected_) {
+    if (state_ == State::kWritePayload && writer_.get_prefix_bytes() > 0) {
+      spdlog::warn("volume {}: not writing at offset_bytes={}: the client closed before its data",
+                   description_.name, request_.offset_bytes);
+    }
     owner_.remove_connection(*this);
     return;
   }

@@ -28,6 +28,12 @@ bool is_retryable(ErrorCode code) {
          code == ErrorCode::kTimeout;
 }
 
+bool is_forced_attach(MethodId method_id, const std::string& encoded_request) {
+  proto::AttachVolumeRequest request;
+  return method_id == kAttachVolume.id && request.ParseFromString(encoded_request) &&
+         request.mode() == proto::ATTACH_FORCE;
+}
+
 }  // namespace
 
 MonitorChannel::MonitorChannel(const RpcContext& context, const std::vector<std::string>& addresses)
@@ -157,6 +163,13 @@ void MonitorChannel::handle_leader_reply(CallId call_id, Result<Message> reply) 
     const auto known = reply.and_then(parse_control_message<proto::StateSequence>);
     if (!known) {
       finish_call(call_id, forward_error(known));
+      return;
+    }
+    // With a sequence from after its timeout, it would fence a holder that has attached since.
+    if (context_.loop.get_time() >= call.restart_deadline &&
+        is_forced_attach(call.method_id, call.request)) {
+      finish_call(call_id, make_error(ErrorCode::kTimeout,
+                                      "the forced attach has timed out before it was sent"));
       return;
     }
     call.request = call.encoder(known->sequence());
