@@ -20,5 +20,13 @@
   If an append fails, it reports the archive without its commit, and the leader sends a copy. It erases the spare slot only if that fails too.
 - **Rejected.** Compacting in place would leave all witnesses without an archive at once. A reserve in the store's capacity policy would need the archive's size there.
 - **Cost.** The two slots take up to six times the state, not four. A witness writes the zeros again after a restart, which delays its first commit.
-- **Not covered.** A server that becomes a witness when it is full already has only the disk's reserve.
 - **Test.** `test_deletion_commits_after_guests_fill_the_disks_of_a_large_catalog`.
+
+## A full server becomes a witness
+
+- **Found by** the same review, by reading. No run has shown the stall, which needs all five witnesses to be replaced on a full cluster.
+- **Cause.** Only witnesses knew the archive's size, so any other server had only its disk's reserve for the first copy.
+- **Fix.** The reply that ends an idle poll has the catalog's size, and every server allocates its spare slot from that. Earlier releases ignore such a reply.
+- **Cost.** 1.5 times the catalog on each server's first disk, but only if the catalog exceeds 0.5% of that disk.
+- **Not covered.** A server that was full before the catalog grew. The leader refuses that growth only when most witnesses lack the space too.
+- **Test.** `test_server_that_is_no_witness_keeps_space_for_a_large_archive`.

@@ -9,4 +9,4 @@
   A damaged segment of the deletion log is erased, and written again from the generation table.
 - **Rejected.** Letting the collector skip the chunk: it would free the blocks of a page that may become readable again.
 - **Cost.** A disk that has ever had a bad block lists its damaged chunks every few seconds.
-- **Test.** `test_deleted_volume_is_freed_beside_a_damaged_index_page_of_the_archive`, in `.ci/run full`. The deletion log's part has no test of its own.
+- **Tests.** The scenario `replace_damaged_deletion_log`, and `test_deleted_volume_is_freed_beside_a_damaged_index_page_of_the_archive`, in `.ci/run full`.

@@ -4,7 +4,7 @@ import random
 
 import nbd
 import pytest
-from dev_cluster import GIB, MIB
+from dev_cluster import GIB, MIB, wait_until
 from test_large_catalog import METHOD_CREATE_SNAPSHOT, run_commands
 from test_stopped_control_plane import create_empty_volumes
 from transfer_support import open_volume
@@ -41,3 +41,15 @@ def test_deletion_commits_after_guests_fill_the_disks_of_a_large_catalog(start_c
     for iops in range(1000, 1900):
         run_volume_commands(cluster, METHOD_CHANGE_SETTINGS, [{1: "busy", 4: iops, 7: 1 << 62}])
     cluster.run_kobalt("volume", "delete", "large")
+
+
+def test_server_that_is_no_witness_keeps_space_for_a_large_archive(start_cluster):
+    """HANG-223. Five of the six servers are witnesses."""
+    cluster = start_cluster(servers=6, disks=1, disk_size="64M", partitions=16)
+    for first_index in range(0, 10000, 500):
+        assert create_empty_volumes(cluster, first_index, 500) == {SUCCESS}
+
+    def get_least_used_bytes():
+        return min(disk["used_bytes"] for disk in cluster.query_json("disk", "list"))
+
+    wait_until(lambda: get_least_used_bytes() > MIB, "every disk has space for the archive")

@@ -5,6 +5,7 @@
 
 #include "monitor/commit/commit_sets.h"
 #include "protocol/messages/commit_methods.h"
+#include "server/archive/archive_layout.h"
 #include "simulation/disk_damage.h"
 #include "simulation/recovery_steps.h"
 #include "simulation/scenario.h"
@@ -337,6 +338,50 @@ void lose_index_page_of_archive(Scheduler& scheduler) {
   simulation.require_convergence();
 }
 
+/// PROMISE-121: no peer can restore the index of the archive or of the deletion log.
+void replace_damaged_deletion_log(Scheduler& scheduler) {
+  constexpr int kVolumeCount = 600;
+  Parameters parameters = generate_catalog_parameters(scheduler, 3);
+  parameters.initial_release = kCurrentVersion;
+  parameters.disk_count = 1;
+  parameters.server.store.index_cache_bytes = 0;
+  Simulation simulation(scheduler, parameters);
+  const auto create_and_delete = [&](int index) {
+    const std::string name = std::to_string(index);
+    // Consecutive deleted ids would share one entry.
+    simulation.cluster.get_operator().create_volume("kept-" + name, kChunkBytes);
+    simulation.cluster.get_operator().create_volume(name, kChunkBytes);
+    simulation.cluster.get_operator().execute_request(
+        kDeleteVolume, make_request<proto::DeleteVolumeRequest>(simulation, name));
+  };
+  for (int index = 0; index < kVolumeCount; ++index) {
+    create_and_delete(index);
+  }
+  scheduler.run_for(5s);
+  ServerNode& server = simulation.cluster.get_server(1);
+  server.lose_power();
+  simulation.workload.get_statistics().is_corruption_possible = true;
+  flip_bits(server.get_disks().front(), parameters, simulation.random, FlipTarget::kIndexPage, 1);
+  server.start_process();
+  simulation.cluster.wait_until("the server serves",
+                                [&] { return server.find_context() != nullptr; });
+  const Disk& disk = *server.find_context()->assignment.get_disks().front();
+  const auto read_log = [&] {
+    std::optional<bool> is_readable;
+    const proto::DeletionSegment segment = disk.get_record().deletion_segments(0);
+    read_slot_piece(disk.get_store(), get_deletion_slot(segment.slot()), 0, segment.size_bytes(),
+                    [&](const Result<std::string>& piece) { is_readable = piece.has_value(); });
+    scheduler.run_until([&] { return is_readable.has_value(); });
+    return is_readable.value_or(false);
+  };
+  require_condition(!read_log(), "the deletion log has lost an index page");
+  create_and_delete(kVolumeCount);
+  scheduler.run_for(20s);
+  require_condition(read_log(), "the deletion log is written again");
+  require_condition(list_damaged_slots(disk.get_store()).empty(), "no slot stays damaged");
+  simulation.require_convergence();
+}
+
 /// The other voters are a majority, but a change that no archive holds would not outlast etcd.
 void lose_every_witness(Scheduler& scheduler) {
   Simulation simulation(scheduler, generate_catalog_parameters(scheduler, 2 * kWitnessCount + 1));
@@ -515,6 +560,7 @@ std::vector<Scenario> list_catalog_scenarios() {
           {"restart_monitors_during_recovery", restart_monitors_during_recovery},
           {"restore_etcd_to_unfinished_override", restore_etcd_to_unfinished_override},
           {"count_replaced_disk_after_failover", count_replaced_disk_after_failover},
+          {"replace_damaged_deletion_log", replace_damaged_deletion_log},
           {"lose_index_page_of_archive", lose_index_page_of_archive},
           {"lose_every_witness", lose_every_witness},
           {"replace_witnesses_without_quorum", replace_witnesses_without_quorum},

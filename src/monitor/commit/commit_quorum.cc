@@ -143,9 +143,11 @@ void CommitQuorum::expire_polls() {
   if (now - std::exchange(expiry_time_, now) > kPollDuration / 2) {
     listening_time_ = now;
   }
+  proto::CommitOrder idle_order;
+  idle_order.mutable_archive()->set_offset_bytes(state_.get_catalog_totals().record_bytes);
   for (auto& [server_id, voter] : voters_) {
     if (voter.poll && now - voter.report_time >= kPollDuration) {
-      std::exchange(voter.poll, std::nullopt)->send_reply(proto::CommitOrder());
+      std::exchange(voter.poll, std::nullopt)->send_reply(idle_order);
     }
   }
   if (state_.needs_migration()) {

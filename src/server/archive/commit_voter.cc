@@ -10,9 +10,13 @@ namespace kobalt {
 namespace {
 
 constexpr Duration kPollTimeout = std::chrono::seconds(5);
+/// A check suspends each disk's loop, and a busy witness polls hundreds of times per second.
+constexpr Duration kDamageCheckInterval = std::chrono::seconds(1);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 /// The spare slot grows in steps of this size. A smaller archive relies on the disk's reserve.
 constexpr std::uint64_t kPreallocationBytes = 256 << 10;
+/// A server that is no witness relies on the reserve for an archive below this fraction of a disk.
+constexpr std::uint64_t kReserveDivisor = 200;
 
 tl::unexpected<Error> make_changed_error() {
   return make_error(ErrorCode::kConflict, "the disks have changed since the report");
@@ -34,7 +38,8 @@ CommitVoter::CommitVoter(EventLoop& loop, ServerId server_id, const DiskList& di
       monitors_(monitors),
       view_(view),
       uploader_(uploader),
-      timer_(loop) {
+      timer_(loop),
+      damage_check_timer_(loop) {
   timer_.start({}, [this] { send_poll(); });
 }
 
@@ -68,6 +73,10 @@ bool CommitVoter::is_damaged_archive_replaced(Disk& disk) {
 }
 
 bool CommitVoter::erase_damaged_slot() {
+  if (damage_check_timer_.is_pending()) {
+    return false;
+  }
+  damage_check_timer_.start(kDamageCheckInterval, [] {});
   for (Disk* disk : select_disks(disks_, &Disk::is_serving)) {
     const absl::btree_set<VolumeId> damaged_slots = list_damaged_slots(disk->get_store());
     const bool is_second_slot = disk->get_record().archive().is_second_slot();
@@ -123,7 +132,9 @@ void CommitVoter::execute_order(const proto::CommitReport& report, proto::Commit
   present.mutable_known_state()->set_epoch(report.known_state().epoch());
   present.mutable_known_state()->set_generation_revision(
       report.known_state().generation_revision());
-  if (!order.has_commit() || present.SerializeAsString() != report.SerializeAsString()) {
+  if (!order.has_commit()) {
+    prepare_for_first_copy(order.archive().offset_bytes());
+  } else if (present.SerializeAsString() != report.SerializeAsString()) {
     finish_order({});
   } else if (order.has_archive()) {
     write_archive(std::move(order));
@@ -214,38 +225,52 @@ void CommitVoter::publish_archive(proto::CommitOrder order,
   *record.mutable_commit() = order.commit();
   record.set_archived_sequence(location.sequence());
   // The other disks follow, so that none of them claims an archive that a power loss has dropped.
-  disk->save_record(
-      lifetime_.guard([this, order = std::move(order)](const Result<void>& result) mutable {
-        result ? extend_spare_slot(std::move(order)) : finish_order(result);
-      }));
+  disk->save_record(lifetime_.guard([this, size_bytes = location.size_bytes(),
+                                     order = std::move(order)](const Result<void>& result) mutable {
+    if (!result) {
+      finish_order(result);
+      return;
+    }
+    const std::uint64_t disk_id = order.archive().disk_id();
+    extend_spare_slot(disk_id, size_bytes,
+                      [this, order = std::move(order)] { store_commit(order); });
+  }));
 }
 
-void CommitVoter::extend_spare_slot(proto::CommitOrder order) {
-  const std::uint64_t disk_id = order.archive().disk_id();
+void CommitVoter::prepare_for_first_copy(std::uint64_t archive_bytes) {
+  // The leader sends a first copy to the first disk.
+  const DiskList disks = select_disks(disks_, &Disk::is_serving);
+  if (archive_bytes < kPreallocationBytes || disks.empty() || copy_.copy_id != 0 ||
+      archive_bytes < disks.front()->build_state().capacity_bytes() / kReserveDivisor) {
+    finish_order({});
+    return;
+  }
+  extend_spare_slot(disks.front()->get_disk_id(), archive_bytes, [this] { finish_order({}); });
+}
+
+void CommitVoter::extend_spare_slot(std::uint64_t disk_id, std::uint64_t archive_bytes, Task done) {
   const Disk* disk = find_open_disk(disk_id);
-  const proto::ArchiveLocation location =
-      disk == nullptr ? proto::ArchiveLocation() : disk->get_record().archive();
   // An incomplete copy must stay intact.
   const std::uint64_t offset_bytes =
       (std::max(spare_slot_bytes_[disk_id], copy_.size_bytes) + kBlockBytes - 1) / kBlockBytes *
       kBlockBytes;
   // A copy is no larger than the archive. The margin is for changes after the disk has become full.
-  if (disk == nullptr || location.size_bytes() < kPreallocationBytes ||
-      offset_bytes >= location.size_bytes() * 3 / 2) {
-    store_commit(order);
+  if (disk == nullptr || archive_bytes < kPreallocationBytes ||
+      offset_bytes >= archive_bytes * 3 / 2) {
+    done();
     return;
   }
-  preallocate_slot(disk->get_store(), get_archive_slot(!location.is_second_slot()), offset_bytes,
-                   kPreallocationBytes,
-                   lifetime_.guard([this, disk_id, offset_bytes,
-                                    order = std::move(order)](const Result<void>& result) mutable {
-                     if (result) {
-                       spare_slot_bytes_[disk_id] = offset_bytes + kPreallocationBytes;
-                       extend_spare_slot(std::move(order));
-                     } else {
-                       store_commit(order);
-                     }
-                   }));
+  preallocate_slot(
+      disk->get_store(), get_archive_slot(!disk->get_record().archive().is_second_slot()),
+      offset_bytes, kPreallocationBytes,
+      lifetime_.guard([=, this, done = std::move(done)](const Result<void>& result) mutable {
+        if (result) {
+          spare_slot_bytes_[disk_id] = offset_bytes + kPreallocationBytes;
+          extend_spare_slot(disk_id, archive_bytes, std::move(done));
+        } else {
+          done();
+        }
+      }));
 }
 
 void CommitVoter::store_commit(const proto::CommitOrder& order) {

@@ -42,7 +42,9 @@ class CommitVoter {
   void free_spare_slot(std::uint64_t disk_id, const Error& error);
   void publish_archive(proto::CommitOrder order, const proto::ArchiveLocation& location);
   /// Allocates the space of the archive's next copy, so that guests cannot take it.
-  void extend_spare_slot(proto::CommitOrder order);
+  void extend_spare_slot(std::uint64_t disk_id, std::uint64_t archive_bytes, Task done);
+  /// The same for a server that may become a witness when its disks are full.
+  void prepare_for_first_copy(std::uint64_t archive_bytes);
   void store_commit(const proto::CommitOrder& order);
 
   ServerId server_id_;
@@ -61,6 +63,8 @@ class CommitVoter {
   /// The archive's size at the last warning about its space.
   std::uint64_t full_archive_bytes_ = 0;
   Timer timer_;
+  /// Pending until the next check may run.
+  Timer damage_check_timer_;
   Lifetime lifetime_;
 };
 
