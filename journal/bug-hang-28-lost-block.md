@@ -16,3 +16,6 @@
   does, so ending the rebuild needs either an operator's acceptance of that loss, or repair from a copy outside the row.
   Neither exists. The new replica meanwhile receives every other block and all writes. Refilling a disk on the same server waits for two
   complete copies. Both proceed once the block is overwritten.
+- **Why the client cannot narrow it.** While both survivors run, the rebuild stalls no guest request. Only the commit of the move waits, and
+  it removes the server that has the only good copy from the row. A client could end the wait only by writing that block, with content that
+  it does not have.

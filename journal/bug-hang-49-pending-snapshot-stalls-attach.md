@@ -12,6 +12,9 @@
   unreachable replicas can acknowledge the old holder's writes to the snapshot's layer, and nothing tells them from earlier
   ones. The alternative is to move the snapshot's point in time to after the attach, which would put later writes into it.
   Deleting the snapshot ends the wait, and the finding `attach_waits` prints that command.
+- **Narrowing it** was examined again, and not built. Every write would have to wait, in any chunk: once one has completed above the snapshot,
+  a later write of the old holder into the snapshot breaks the order of the two. Reads of reconciled chunks could proceed, but the attach
+  would then succeed with a volume whose first write stalls, instead of waiting with a finding that names the remedy.
 - **Test.** `test_restarted_gateway_serves_while_a_snapshot_waits_for_a_quorum`,
   `CatalogTest.TakeoverRevisionOutlastsRestartsUntilACleanDetach`. For the open part,
   `test_takeover_does_not_wait_for_a_pending_snapshot_without_a_quorum` is expected to fail.

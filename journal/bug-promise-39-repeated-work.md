@@ -22,3 +22,9 @@ server's clock ran fast, every reply of the next seconds seemed late. The read t
 
 The final version uses no sample that is over 4 s older than the lease if a newer one is usable, so a slow clock hides no more time than before.
 In one of the traced seeds, reads also gave up a loaded server that looked silent. That remains.
+
+## What remains
+
+One of 1,500 seeds failed, with 5.1% (seed 750, after a pause of all servers). Of its 92 extra reads, 45 followed a data reply from a replica that was
+behind, 27 were hedges, and 20 left a silent server. The [budget for hedges within the usual wait](bug-promise-85-hedges-under-overload.md) does not change
+that seed. The first kind is needed for a right answer, and the last by the promise that a paused server stalls nobody.

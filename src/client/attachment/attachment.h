@@ -96,11 +96,9 @@ class Attachment final : private LeaseHolder, private OperationDriver::Listener 
   void apply_settings(const proto::VolumeInfo& volume) override;
   bool raise_min_epoch(Epoch epoch) override;
   void handle_abandoned_write() override { sweep_.start_sweep(); }
-  /// A clone's absent block is not zero, and a rewrite above a snapshot would not decide its
-  /// content.
-  [[nodiscard]] bool may_rewrite() const override {
-    return !uses_origin_ && !has_pending_snapshot_;
-  }
+  /// A rewrite above a pending snapshot would not decide its content.
+  [[nodiscard]] bool may_rewrite() const override { return !has_pending_snapshot_; }
+  [[nodiscard]] bool uses_origin() const override { return uses_origin_; }
   void handle_sweep_completion();
   void check_writable();
   void save_checkpoint();

@@ -389,10 +389,20 @@ void OperationDriver::rewrite_blocks(const ReadMachine& machine) {
   const ChunkIndex chunk_index = machine.get_request().chunk_index;
   if (listener_.may_rewrite() && !chunks_.reconciled.are_writes_held(chunk_index)) {
     for (BlockRewrite& rewrite : machine.list_rewrites()) {
+      if (rewrite.is_absent && listener_.uses_origin() &&
+          machine.get_request().origin_data == nullptr) {
+        continue;
+      }
       write_blocks(chunk_index, rewrite.range, std::move(rewrite.data), WritePurpose::kWrite,
                    [](const Result<void>&) {});
     }
   }
+}
+
+bool OperationDriver::should_ask_origin(const ReadMachine& machine) const {
+  return listener_.may_rewrite() && listener_.uses_origin() &&
+         !machine.get_request().has_asked_origin &&
+         std::ranges::any_of(machine.list_rewrites(), &BlockRewrite::is_absent);
 }
 
 void OperationDriver::reconcile_for_guest(ChunkIndex chunk_index) {
@@ -460,6 +470,8 @@ void OperationDriver::perform_actions(Read& read, const ReadActions& actions) {
         request.range.block_count));
   } else if (actions.outcome == Outcome::kNeedsReconciliation && !listener_.may_reconcile()) {
     destroy_operation(read)(tl::unexpected(Error{ErrorCode::kConflict}));
+  } else if (actions.outcome == Outcome::kNeedsRewrite && should_ask_origin(read.machine)) {
+    destroy_operation(read)(tl::unexpected(Error{ErrorCode::kUnavailable}));
   } else if (actions.outcome != Outcome::kPending) {
     read.is_waiting = true;
     waiting_reads_[request.chunk_index].push_back(read.handle);

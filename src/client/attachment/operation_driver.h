@@ -95,8 +95,10 @@ class OperationDriver {
     virtual void handle_abandoned_write() = 0;
     /// If not, a read that needs a reconciliation fails with kConflict, possibly inside its call.
     [[nodiscard]] virtual bool may_reconcile() const { return true; }
-    /// Whether writing what a read of the attachment's own blocks has returned changes no content.
+    /// Whether writing what a read has returned decides the blocks in every layer.
     [[nodiscard]] virtual bool may_rewrite() const { return false; }
+    /// Whether an absent block has the content of an origin instead of zeros.
+    [[nodiscard]] virtual bool uses_origin() const { return true; }
 
    protected:
     ~Listener() = default;
@@ -179,6 +181,7 @@ class OperationDriver {
   void report_full_server(const Error& error);
 
   void rewrite_blocks(const ReadMachine& machine);
+  [[nodiscard]] bool should_ask_origin(const ReadMachine& machine) const;
   void reconcile_for_guest(ChunkIndex chunk_index);
   void handle_write_decision(ChunkIndex chunk_index);
   template <typename T>

@@ -40,6 +40,10 @@ void CloneOverlay::read_clone_blocks(const ChunkRead& request, Callback<ChunkFra
   auto fill_absent_blocks = [this, request, prefetch = start_prefetch(request),
                              callback =
                                  std::move(callback)](Result<ChunkFragment> own_blocks) mutable {
+    if (get_error_code(own_blocks) == ErrorCode::kUnavailable && !request.has_asked_origin) {
+      read_with_origin_data(request, std::move(callback));
+      return;
+    }
     if (!own_blocks) {
       callback(std::move(own_blocks));
       return;
@@ -64,6 +68,24 @@ void CloneOverlay::read_clone_blocks(const ChunkRead& request, Callback<ChunkFra
     }
   };
   attachment_.get_router().read_blocks(request, std::move(fill_absent_blocks));
+}
+
+void CloneOverlay::read_with_origin_data(ChunkRead request, Callback<ChunkFragment> callback) {
+  request.has_asked_origin = true;
+  auto repeat_read = [this, request, callback = std::move(callback)](
+                         const Result<ChunkFragment>& origin_blocks) mutable {
+    // The origin's damaged block may be one that the clone has overwritten.
+    if (!origin_blocks && origin_blocks.error().code != ErrorCode::kCorrupted && uses_origin_) {
+      callback(forward_error(origin_blocks));
+      return;
+    }
+    auto data = origin_blocks ? std::make_unique<Buffer>(origin_blocks->data) : nullptr;
+    request.origin_data = data.get();
+    read_blocks(request,
+                [data = std::move(data), callback = std::move(callback)](
+                    Result<ChunkFragment> blocks) mutable { callback(std::move(blocks)); });
+  };
+  origin_->fill_absent_blocks(request, {}, lifetime_.guard(std::move(repeat_read)));
 }
 
 std::shared_ptr<CloneOverlay::Prefetch> CloneOverlay::start_prefetch(const ChunkRead& request) {

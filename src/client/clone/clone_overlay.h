@@ -42,6 +42,8 @@ class CloneOverlay {
 
   void release_origin_when_fenced();
   void read_clone_blocks(const ChunkRead& request, Callback<ChunkFragment> callback);
+  /// Repeats a read whose absent blocks must be rewritten (rule R6), with the origin's content.
+  void read_with_origin_data(ChunkRead request, Callback<ChunkFragment> callback);
   /// Returns null if the read may not need the origin.
   std::shared_ptr<Prefetch> start_prefetch(const ChunkRead& request);
   void record_own_blocks(ChunkIndex chunk_index);

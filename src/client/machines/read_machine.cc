@@ -307,11 +307,20 @@ MemberMask ReadMachine::select_hedge_targets(MemberMask responsive, TimePoint no
   });
   if (const MemberMask targets = is_overdue(now) ? healthy | faster : faster;
       plan_requests({}, targets, now)) {
-    // Under load, it leaves less of the budget for the hedges that may gain nothing.
+    const MemberMask explaining = replica_set.select_members([&](ServerId server_id) {
+      return chunks_.cluster.get_health(server_id).explains_wait(now - last_request_time_, now);
+    });
     const MemberMask read_holders = replica_set.select_members([&](ServerId server_id) {
       return chunks_.cluster.get_health(server_id).get_pending_read_count() >=
              kMinDeepReadCount / 3;
     });
+    // Under overload, some replica's queue is short at any moment. A wait that is usual for both
+    // the volume and its server therefore needs the budget.
+    if (now - last_request_time_ < get_hedge_delay() &&
+        (quorum_.get_pending() & ~explaining).none()) {
+      return chunks_.load.hedge_budget.try_charge(request_.range) ? targets : MemberMask();
+    }
+    // Under load, it leaves less of the budget for the hedges that may gain nothing.
     if ((quorum_.get_pending() & read_holders).any()) {
       chunks_.load.hedge_budget.try_charge(request_.range);
     }
@@ -514,7 +523,13 @@ std::vector<BlockRewrite> ReadMachine::list_rewrites() const {
   std::uint16_t next_block = request_.range.first_block;
   const auto add_absent_blocks = [&](std::uint32_t end_block) {
     if (next_block < end_block) {
-      rewrites.push_back({{next_block, static_cast<std::uint16_t>(end_block - next_block)}});
+      BlockRewrite& rewrite = rewrites.emplace_back(
+          BlockRewrite{.range = {next_block, static_cast<std::uint16_t>(end_block - next_block)},
+                       .is_absent = true});
+      if (const Buffer* origin = request_.origin_data; origin != nullptr && !origin->empty()) {
+        rewrite.data = origin->slice((next_block - request_.range.first_block) * kBlockBytes,
+                                     rewrite.range.block_count * kBlockBytes);
+      }
     }
   };
   std::size_t offset_bytes = 0;

@@ -17,13 +17,20 @@ struct ChunkRead {
   ReadContent content = ReadContent::kData;
   /// Orders the read after the pending writes to `range`. New ones delay it further.
   bool is_after_pending_writes = false;
+  /// In a clone, the rewrite of an absent block needs the origin's content. Unless this is set,
+  /// such a read fails with kUnavailable.
+  bool has_asked_origin = false;
   ReaderId reader_id = ReaderId::kNone;
+  /// The origin's content of `range`, which is empty for zeros. It outlives the read. Without it,
+  /// the clone's absent blocks wait for the seal.
+  const Buffer* origin_data = nullptr;
 };
 
 struct BlockRewrite {
   BlockRange range;
   /// Empty for zeros.
   Buffer data;
+  bool is_absent = false;
 };
 
 struct ReadActions : Actions {

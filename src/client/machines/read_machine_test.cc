@@ -204,6 +204,21 @@ TEST_F(ReadMachineTest, ReturnsBlocksOfABlockedChunkOnlyWithItsOwnVersion) {
   EXPECT_EQ(send_replies(repetition, {2, 1}).outcome, Outcome::kSucceeded);
 }
 
+TEST_F(ReadMachineTest, RewritesAbsentBlocksWithTheOriginsContent) {
+  chunks.reconciled.record_blocked_merge(0);
+  const Buffer origin_data = Buffer::allocate(3 * kBlockBytes);
+  ReadMachine blocked(chunks, {.range = {0, 3}, .origin_data = &origin_data});
+  const ReadActions start = blocked.advance_state(now);
+  send_reply(blocked, start.request_data);
+  ASSERT_EQ(send_reply(blocked, start.request_versions).outcome, Outcome::kNeedsRewrite);
+  const std::vector<BlockRewrite> rewrites = blocked.list_rewrites();
+  ASSERT_EQ(rewrites.size(), 2);
+  EXPECT_TRUE(!rewrites[0].is_absent && rewrites[0].data.empty()) << "the clone has discarded it";
+  EXPECT_TRUE(rewrites[1].is_absent);
+  EXPECT_EQ(rewrites[1].data.data(), origin_data.data() + kBlockBytes);
+  EXPECT_EQ(rewrites[1].data.size(), 2 * kBlockBytes);
+}
+
 TEST_F(ReadMachineTest, DoesNotRewriteAfterASealWasSent) {
   chunks.reconciled.record_blocked_merge(0);
   ReadMachine blocked(chunks, {0, kRange});
@@ -307,6 +322,25 @@ TEST_F(ReadMachineTest, HighMeanLatencyDoesNotPreventHedgeToFastServer) {
     cluster.record_success(get_health(index), request, latency, now);
     EXPECT_EQ(read.advance_state(now).request_data, latency == 1ms ? 1U << index : 0U);
   }
+}
+
+TEST_F(ReadMachineTest, UsualWaitInAQueueIsHedgedToFastServerOnlyWithBudget) {
+  make_replicas_current();
+  chunks.load.small_read_delay.add_sample(100ms);
+  ASSERT_TRUE(chunks.load.hedge_budget.try_charge(kWholeChunk));
+  const std::uint32_t queued_index = get_index(read.advance_state(now).request_data);
+  const auto advance_after = [&](Duration delay) {
+    now += delay;
+    for (std::uint32_t index = 0; index < kReplicaCount; ++index) {
+      const Duration latency = index == queued_index ? 300ms : 1ms;
+      const RequestRecord request{
+          .data_bytes = kBlockBytes, .submit_time = now - latency, .send_time = now - latency};
+      cluster.record_success(get_health(index), request, latency, now);
+    }
+    return read.advance_state(now).request_data;
+  };
+  EXPECT_TRUE(advance_after(100ms).none());
+  EXPECT_TRUE(advance_after(400ms).any()) << "the wait has exceeded the hedge delay";
 }
 
 TEST_F(ReadMachineTest, OverdueReadIsHedgedToServerAvoidedForAnEarlierOutage) {

@@ -15,6 +15,7 @@ constexpr ChunkIndex kMaxReadChunkCount = 32;
 constexpr std::size_t kMaxCachedReplyExtentCount = 256;
 /// Bounds how late the reader of a snapshot, which has no lease, learns of its deletion.
 constexpr Duration kMaxCacheAge = std::chrono::seconds(1);
+constexpr Duration kSealCheckInterval = std::chrono::milliseconds(200);
 
 /// Moves the part of `uncovered` before `end_bytes` to the end of `extents`.
 void append_allocation(std::vector<AllocationExtent>& extents, ByteRange& uncovered,
@@ -94,18 +95,17 @@ void AllocationReader::read_chunks(Answer answer, std::vector<ChunkIndex> chunk_
   }
   const ByteRange range = answer.range;
   const auto fragments = std::make_shared<absl::btree_map<ChunkIndex, ChunkFragment>>();
-  const auto read_versions = [this, fragments](ByteRange piece, Callback<void> piece_callback) {
-    blocks_.read_blocks({piece.get_chunk_index(), piece.get_blocks(), ReadContent::kVersionsOnly},
-                        [piece, fragments, piece_callback = std::move(piece_callback)](
-                            Result<ChunkFragment> fragment) mutable {
-                          piece_callback(fragment.map([&](ChunkFragment& versions) {
-                            if (!versions.extents.empty()) {
-                              fragments->emplace(piece.get_chunk_index(), std::move(versions));
-                            }
-                          }));
-                        });
+  const auto read_piece = [this, fragments](ByteRange piece, Callback<void> piece_callback) {
+    read_versions(piece, [piece, fragments, piece_callback = std::move(piece_callback)](
+                             Result<ChunkFragment> fragment) mutable {
+      piece_callback(fragment.map([&](ChunkFragment& versions) {
+        if (!versions.extents.empty()) {
+          fragments->emplace(piece.get_chunk_index(), std::move(versions));
+        }
+      }));
+    });
   };
-  process_chunks(admission_, range, std::move(chunk_indexes), read_versions,
+  process_chunks(admission_, range, std::move(chunk_indexes), read_piece,
                  [this, fragments, answer = std::move(answer),
                   callback = std::move(callback)](const Result<void>& result) mutable {
                    callback(result.map([&] {
@@ -124,6 +124,43 @@ void AllocationReader::read_chunks(Answer answer, std::vector<ChunkIndex> chunk_
                      return last_answer_.extents;
                    }));
                  });
+}
+
+void AllocationReader::read_versions(ByteRange piece, Callback<ChunkFragment> callback) {
+  ChunkRead request{piece.get_chunk_index(), piece.get_blocks(), ReadContent::kVersionsOnly};
+  const Attachment& attachment = blocks_.get_attachment();
+  if (attachment.get_chunks().reconciled.is_reconciled(request.chunk_index)) {
+    blocks_.read_blocks(request, std::move(callback));
+    return;
+  }
+  request.reader_id = generate_reader_id();
+  auto timer = std::make_unique<Timer>(attachment.get_loop());
+  cancel_when_seal_waits(*timer, request);
+  blocks_.read_blocks(
+      request, [range = request.range, timer = std::move(timer),
+                callback = std::move(callback)](Result<ChunkFragment> versions) mutable {
+        if (!timer->is_pending()) {
+          versions = ChunkFragment{.extents = {{range, BlockContent::kOmittedData}}};
+        }
+        timer->cancel();
+        callback(std::move(versions));
+      });
+}
+
+void AllocationReader::cancel_when_seal_waits(Timer& timer, const ChunkRead& request) {
+  timer.start(kSealCheckInterval, lifetime_.guard([this, &timer, request] {
+    Attachment& attachment = blocks_.get_attachment();
+    const ChunkStates& chunks = attachment.get_chunks();
+    const ReplicaSet members = chunks.locate_chunk(request.chunk_index);
+    // A merge is also recorded as blocked if a member was merely late for one round.
+    if (chunks.reconciled.allows_rewrites(request.chunk_index) &&
+        chunks.cluster.select_responsive(members, attachment.get_loop().get_time()) !=
+            members.get_all_members()) {
+      attachment.get_driver().cancel_reads(request.reader_id);
+    } else {
+      cancel_when_seal_waits(timer, request);
+    }
+  }));
 }
 
 AllocationReader::Extents AllocationReader::read_cache(ByteRange range) {

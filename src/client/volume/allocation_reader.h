@@ -36,6 +36,11 @@ class AllocationReader {
 
   void read_chunks(Answer answer, std::vector<ChunkIndex> chunk_indexes,
                    Callback<Extents> callback);
+  /// While the chunk's seal waits for an absent member, any block of `piece` may yet get data, so
+  /// all are reported as data.
+  void read_versions(ByteRange piece, Callback<ChunkFragment> callback);
+  /// Keeps `timer` pending until it cancels the read.
+  void cancel_when_seal_waits(Timer& timer, const ChunkRead& request);
   /// Returns no extent unless `range` starts inside the last answer.
   Extents read_cache(ByteRange range);
 
