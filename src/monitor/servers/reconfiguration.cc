@@ -409,12 +409,14 @@ void Reconfiguration::count_incoming_moves(const ServerSet& replicas, const Serv
 std::vector<ReplicaKey> Reconfiguration::select_deletable_copies() const {
   std::vector<ReplicaKey> copies;
   for (const auto& [copy, leave_epoch] : state_.get_retained_copies()) {
-    // A replica that has not reported since its registration may have lost its data.
-    const auto may_delete_early = [&, key = copy] {
+    // A replica that has not reported since its registration may have lost its data, and one that
+    // has not since `leave_epoch` may have died before the copy left.
+    const auto may_delete_early = [&, key = copy, epoch = leave_epoch] {
       return (blocking_copies_.contains(key) ||
               tracker_.get_space(key.server_id).is_nearly_full()) &&
              map_.rows[key.partition_id].replicas.has_majority([&](ServerId server_id) {
-               return tracker_.get_copy_state(server_id, key.partition_id) > CopyState::kFailed;
+               return tracker_.get_copy_state(server_id, key.partition_id) > CopyState::kFailed &&
+                      tracker_.get_view(server_id).report_epoch >= epoch;
              });
     };
     if (tracker_.is_up(copy.server_id) && !state_.is_abandoned(copy) &&

@@ -398,6 +398,19 @@ TEST_F(ReconfigurationTest, DropsRebalanceWithUnfilledTargetWhileAStayingReplica
   EXPECT_FALSE(get_row().is_moving());
 }
 
+TEST_F(ReconfigurationTest, KeepsCopyOfDroppedTargetUntilTheReplicasReportAgain) {
+  run_epoch({1, 2, 4});
+  advance_time(5s, {1});
+  run_epoch({1, 2, 4});
+  ASSERT_FALSE(get_row().is_moving());
+  // Servers 2 and 3 may have died before the drop, and server 1 lacks their last writes.
+  advance_time(500ms, {2, 3});
+  report_copy(1, CopyState::kIncomplete);
+  EXPECT_THAT(run_epoch({1, 2, 4}), IsEmpty());
+  advance_time(500ms);
+  EXPECT_THAT(run_epoch({1, 2, 4}), ElementsAre(ReplicaKey{4, 0}));
+}
+
 TEST_F(ReconfigurationTest, KeepsRebalanceWithFilledTargetWhileAStayingReplicaIsDown) {
   run_epoch({1, 2, 4});
   advance_time(5s, {1});
