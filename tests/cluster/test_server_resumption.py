@@ -2,11 +2,13 @@
 
 import itertools
 import os
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
-from dev_cluster import CHUNK_BYTES, wait_until
+from dev_cluster import CHUNK_BYTES, TIMEOUT_SECONDS, wait_until
+from disk_steps import get_command_line
 from namespaced_cluster import create_namespaced_cluster
 from test_resumption import SMALL_CLUSTER, create_written_volume, write_blocks
 from verified_load import NEW_BLOCK, connect_nbd
@@ -69,5 +71,21 @@ def test_server_resumes_after_a_crash_at_a_write_of_its_stamp(start_cluster, wri
         finally:
             tracer.kill()
     cluster.kill_processes("monitor-1", "server-2")
+    cluster.try_start_processes("server-1", "--timeout=3s")
+    write_blocks(handle, NEW_BLOCK)
+
+
+def test_server_resumes_after_a_crash_while_it_maps_a_position_file(start_cluster):
+    """HANG-239."""
+    cluster = start_cluster(**SMALL_CLUSTER)
+    handle = connect_nbd(create_written_volume(cluster))
+    command_line = get_command_line(cluster, "server-1")
+    directory = Path(cluster.read_config()["runtime_directory"]).resolve()
+    filters = [word for path in directory.glob(".positions/" + "?" * 16) for word in ("-P", path)]
+    cluster.kill_processes("monitor-1", "server-1", "server-2")
+    injection = ("-e", "trace=mmap", "-e", "inject=mmap:signal=KILL:error=EIO")
+    command = ["strace", "-fqq", "-o", os.devnull, *filters, *injection, *command_line]
+    process = subprocess.run(command, timeout=TIMEOUT_SECONDS, check=False)
+    assert process.returncode == -signal.SIGKILL
     cluster.try_start_processes("server-1", "--timeout=3s")
     write_blocks(handle, NEW_BLOCK)

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cstddef>
+#include <ctime>
 #include <span>
 #include <tuple>
 
@@ -20,11 +22,9 @@ std::uint64_t get_incarnation_key(const proto::IncarnationEntry& entry) {
   return entry.nonce() + entry.incarnation();
 }
 
-std::uint64_t compute_stamp(const FileDescriptor& file) {
-  const FileStamp stamp = read_file_stamp(file).value_or(FileStamp());
-  const std::array<std::uint64_t, 3> fields{stamp.inode,
-                                            static_cast<std::uint64_t>(stamp.change_time.tv_sec),
-                                            static_cast<std::uint64_t>(stamp.change_time.tv_nsec)};
+std::uint64_t hash_stamp(std::uint64_t inode, timespec time) {
+  const std::array<std::uint64_t, 3> fields{inode, static_cast<std::uint64_t>(time.tv_sec),
+                                            static_cast<std::uint64_t>(time.tv_nsec)};
   return compute_content_hash(std::as_bytes(std::span(fields))) | 1U;
 }
 
@@ -37,7 +37,26 @@ Result<std::shared_ptr<PositionFile>> PositionFile::map_file(const std::filesyst
   if (!file) {
     return forward_error(file);
   }
-  const std::uint64_t previous_stamp = compute_stamp(*file);
+  const FileStamp previous = read_file_stamp(*file).value_or(FileStamp());
+  const auto read_field = [&](off_t offset_bytes) {
+    std::uint64_t value = 0;
+    std::ignore = ::pread(file->get_number(), &value, sizeof(value), offset_bytes);
+    return value;
+  };
+  const std::uint64_t stamp = read_field(offsetof(PositionFile, stamp_));
+  const auto is_announced = [&](std::time_t delay_seconds) {
+    return read_field(offsetof(PositionFile, announced_stamp_)) ==
+           hash_stamp(previous.inode, {previous.change_time.tv_sec - delay_seconds, 0});
+  };
+  const bool is_original = stamp == 0 ||
+                           stamp == hash_stamp(previous.inode, previous.change_time) ||
+                           is_announced(0) || is_announced(1);
+  // The following steps change the file's time, and the process may be killed before the last.
+  if (const std::uint64_t announced = hash_stamp(previous.inode, {std::time(nullptr), 0});
+      is_original) {
+    std::ignore = ::pwrite(file->get_number(), &announced, sizeof(announced),
+                           offsetof(PositionFile, announced_stamp_));
+  }
   Result<std::shared_ptr<PositionFile>> mapping = map_shared_file<PositionFile>(*file, path);
   if (!mapping) {
     return mapping;
@@ -45,11 +64,10 @@ Result<std::shared_ptr<PositionFile>> PositionFile::map_file(const std::filesyst
   PositionFile* position_file = mapping->get();
   // A store to a page that was swapped out would change the file's times, as the first one does.
   std::ignore = ::mlock(position_file, sizeof(PositionFile));
-  if (position_file->stamp_ != 0 && position_file->stamp_ != previous_stamp) {
-    position_file->incarnation_key_ = 0;
-  }
-  position_file->stamp_ = previous_stamp;
-  position_file->stamp_ = compute_stamp(*file);
+  position_file->incarnation_key_ = is_original ? position_file->incarnation_key_.load() : 0;
+  const FileStamp present = read_file_stamp(*file).value_or(FileStamp());
+  position_file->stamp_ = hash_stamp(present.inode, present.change_time);
+  position_file->announced_stamp_ = 0;
   return mapping;
 }
 

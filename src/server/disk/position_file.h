@@ -54,6 +54,8 @@ class PositionFile {
   std::atomic<std::uint64_t> stamp_;
   std::atomic<LogPosition> commit_position_;
   std::atomic<std::uint64_t> is_resumable_;
+  /// While map_file runs, a hash of the inode and of the second in which it began. Otherwise 0.
+  std::atomic<std::uint64_t> announced_stamp_;
 };
 
 }  // namespace kobalt
