@@ -166,7 +166,8 @@ void Leader::edit_map(ChangeDraft& draft) {
   if (assignment == nullptr) {
     return;
   }
-  Reconfiguration reconfiguration(draft, tracker_, *assignment);
+  Reconfiguration reconfiguration(draft, tracker_, *assignment,
+                                  status_.get_holders().has_waiting_request());
   // While servers keep joining, each assignment would be outdated by its own epoch.
   if (!pipeline_.has_map_operations()) {
     reconfiguration.assign_empty_rows();

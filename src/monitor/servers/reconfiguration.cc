@@ -8,6 +8,10 @@
 namespace kobalt {
 namespace {
 
+/// A rebalance outlasts a shorter absence of a replica that stays, unless a request waits. A drop
+/// discards the partial copy, and leaves new writes with two copies instead of three.
+constexpr Duration kMaxReplicaAbsence = std::chrono::seconds(15);
+
 /// A moving partition costs its writes a fourth copy, so a server receives about a quarter of the
 /// mean share at a time. Smaller steps would cost more epochs, and leave little to choose sources
 /// from.
@@ -28,12 +32,13 @@ std::size_t get_max_rebalance_begins(const ClusterMap& map, std::size_t waiting_
 }  // namespace
 
 Reconfiguration::Reconfiguration(ChangeDraft& draft, const ServerTracker& tracker,
-                                 const Assignment& assignment)
+                                 const Assignment& assignment, bool has_waiting_request)
     : draft_(draft),
       state_(draft.get_state()),
       map_(state_.get_map()),
       tracker_(tracker),
       assignment_(assignment),
+      has_waiting_request_(has_waiting_request),
       topology_(map_.servers),
       edit_limit_factor_(std::max<std::size_t>(1, map_.rows.size() / kDefaultPartitionCount)) {
   for (const auto& [server_id, record] : state_.get_servers()) {
@@ -178,8 +183,12 @@ bool Reconfiguration::does_quorum_need_unfilled_target(PartitionId partition_id)
   const PartitionRow& row = map_.rows[partition_id];
   const auto is_absent_replica = [&](ServerId server_id) {
     const CopyState state = tracker_.get_copy_state(server_id, partition_id);
+    const Duration absence = state == CopyState::kDown
+                                 ? tracker_.get_silence(server_id)
+                                 : tracker_.get_view(server_id).assessment.disk_outage.get_total();
     return row.replicas.contains(server_id) &&
-           (state == CopyState::kDown || state == CopyState::kFailed);
+           (state == CopyState::kDown || state == CopyState::kFailed) &&
+           (has_waiting_request_ || absence >= kMaxReplicaAbsence);
   };
   const auto is_unfilled = [&](ServerId server_id) {
     return !row.replicas.contains(server_id) &&

@@ -23,8 +23,9 @@ class Reconfiguration {
   /// A server needs about 0.7 us more for each of its own rows.
   static constexpr std::size_t kMaxMoveEditsPerServer = 1024;
 
-  /// The references outlive this object.
-  Reconfiguration(ChangeDraft& draft, const ServerTracker& tracker, const Assignment& assignment);
+  /// The references outlive this object. `has_waiting_request` says whether any client reports one.
+  Reconfiguration(ChangeDraft& draft, const ServerTracker& tracker, const Assignment& assignment,
+                  bool has_waiting_request = false);
 
   /// Sets the rows that hold no data, without a move.
   void assign_empty_rows();
@@ -70,6 +71,7 @@ class Reconfiguration {
   const ClusterMap& map_;
   const ServerTracker& tracker_;
   const Assignment& assignment_;
+  bool has_waiting_request_;
   Topology topology_;
   /// Multiplies both limits of edits. Each epoch costs a pass over all rows, so the number of
   /// epochs of a change must not grow with the partition count.

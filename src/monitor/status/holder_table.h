@@ -28,6 +28,7 @@ class HolderTable {
   /// Called periodically.
   void expire_reports();
 
+  [[nodiscard]] bool has_waiting_request() const { return !waits_.empty(); }
   void add_to_status(proto::ClusterStatus& status) const;
 
  private:
