@@ -38,6 +38,8 @@ asking systemd was not tried. So the record is not written, and the detached vol
 
 ## What still waits (HANG-253)
 
+`tests/known_bugs/test_power_cut_bugs.py` shows the first row, and the stop without monitors.
+
 | Wait | Narrowed | Why the rest stays |
 |---|---|---|
 | A power cut beside a dead server | To the volumes whose attachment was lost, or has ended since. Detached volumes, their clones' reads and new volumes serve, and no copy awaits a mere target. | Nobody knows which blocks the lost holder wrote last. The partition's rebuild waits with them. |
