@@ -5,6 +5,7 @@
 - **Cause.** The record kept the signatures of the first search, and any other counted as new.
 - **Fix.** `earlier_signatures` has an entry `size_bytes=N` with the searched size. At another size nothing is refused, and the list is replaced.
   Searching during the growth was rejected, since a disk can also grow while its server is down or runs release 0.3.0.
+  The [signature record](bug-data-235-file-system-behind-header.md) has since replaced that field, and has the number of searched offsets.
 - **The same mistake elsewhere.** Signatures are compared by offset, because old data can change its detected type when a part of it is overwritten.
   Zeros are counted per sector, because a torn write of ciphertext with a chance magic number passed for a superblock.
 - **Cost.** A file system that is created between a growth and the next opening is not noticed. By reading, the added space keeps its earlier plaintext until it is used, as in SEC-56.

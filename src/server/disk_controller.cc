@@ -9,6 +9,8 @@ namespace kobalt {
 namespace {
 
 constexpr Duration kListingTimeout = std::chrono::seconds(1);
+/// The monitors need a commit to delete a directive, and the new disk may be what they lack for it.
+constexpr Duration kMaxAdditionDelay = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -17,7 +19,8 @@ DiskController::DiskController(const ReplicaContext& context, Components compone
       components_(std::move(components)),
       balancer_(context, components_.scheduler, components_.garbage_collector,
                 components_.expedite_heartbeat),
-      followed_disks_(summarize_disks()) {}
+      followed_disks_(summarize_disks()),
+      addition_timer_(context.loop) {}
 
 std::vector<int> DiskController::summarize_disks() const {
   std::vector<int> summary{components_.disks.has_absent_disk() ? 1 : 0};
@@ -93,12 +96,24 @@ void DiskController::add_disk(const proto::AddDiskRequest& request, Responder re
     responder.send_error({ErrorCode::kUnavailable, "another server answers at its address"});
     return;
   }
-  fetch_removed_disks([this, path = request.path(), responder = std::move(responder)]() mutable {
-    components_.disks.add_disk(
-        path, [responder = std::move(responder)](const Result<void>& result) mutable {
-          responder.send_result(result.map([] { return proto::Empty(); }));
-        });
-  });
+  waiting_additions_.emplace_back(request.path(), std::move(responder));
+  if (!may_have_ended_removal_) {
+    start_additions();
+  } else if (!addition_timer_.is_pending()) {
+    addition_timer_.start(kMaxAdditionDelay, [this] { start_additions(); });
+  }
+}
+
+void DiskController::start_additions() {
+  addition_timer_.cancel();
+  for (auto& addition : std::exchange(waiting_additions_, {})) {
+    fetch_removed_disks([this, addition = std::move(addition)]() mutable {
+      components_.disks.add_disk(addition.first, [responder = std::move(addition.second)](
+                                                     const Result<void>& result) mutable {
+        responder.send_result(result.map([] { return proto::Empty(); }));
+      });
+    });
+  }
 }
 
 void DiskController::apply_directives(const proto::DiskOrders& orders) {
@@ -121,6 +136,7 @@ void DiskController::apply_directives(const proto::DiskOrders& orders) {
       context_.partitions.invalidate_report();
     }
   }
+  may_have_ended_removal_ = false;
   for (const proto::DiskDirective& directive : orders.directives()) {
     if (directive.goal() != proto::DISK_GOAL_REMOVE &&
         directive.goal() != proto::DISK_GOAL_ENCRYPT) {
@@ -135,9 +151,16 @@ void DiskController::apply_directives(const proto::DiskOrders& orders) {
          absl::c_linear_search(orders.released_disk_ids(), directive.disk_id()));
     if (directive.goal() == proto::DISK_GOAL_ENCRYPT) {
       components_.disks.continue_conversion(directive.disk_id(), is_released);
-    } else if (is_released) {
+      continue;
+    }
+    may_have_ended_removal_ =
+        may_have_ended_removal_ || is_released || report == heartbeat.disks().end();
+    if (is_released) {
       remove_path(directive, *report);
     }
+  }
+  if (!may_have_ended_removal_) {
+    start_additions();
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "io/timer.h"
 #include "protocol/rpc/monitor_channel.h"
 #include "protocol/rpc/responder.h"
 #include "server/disk/disk_set.h"
@@ -38,6 +39,7 @@ class DiskController {
   [[nodiscard]] std::vector<int> summarize_disks() const;
   /// Passes the monitors' list of removed disks to the DiskSet. `done` also runs after an error.
   void fetch_removed_disks(Task done);
+  void start_additions();
   void apply_directives(const proto::DiskOrders& orders);
   void remove_path(const proto::DiskDirective& directive, const proto::DiskReport& report);
   void follow_salvage_order(const proto::SalvageOrder& order);
@@ -51,6 +53,11 @@ class DiskController {
   /// By disk id, the sequence of the directive for which this process has removed the disk's path.
   absl::btree_map<std::uint64_t, std::uint64_t> removal_sequences_;
   bool is_fetching_removed_disks_ = false;
+  /// The directive of a completed removal may still exist. It would remove that disk again, so
+  /// additions wait, with their paths, until the monitors have deleted it.
+  bool may_have_ended_removal_ = true;
+  std::vector<std::pair<std::string, Responder>> waiting_additions_;
+  Timer addition_timer_;
 
   proto::SalvageOrder salvage_order_;
   std::vector<PartitionId> salvaged_partitions_;

@@ -82,9 +82,12 @@ def test_disk_is_added_again_directly_after_its_removal(start_cluster):
     cluster = start_cluster(servers=3, disks=2, disk_size="64M", partitions=16, rebuild_delay="3s")
     create_marked_volume(cluster)
     path = cluster.get_disk_paths("server-1")[1]
-    for _ in range(2):
+    for should_restart in (False, True):
         cluster.run_kobalt("disk", "remove", list_disks(cluster)[path]["id"])
         wait_until(lambda: path not in list_disks(cluster), "the disk is removed")
+        if should_restart:
+            cluster.stop_processes("server-1")
+            cluster.start_processes("server-1")
         cluster.run_kobalt("disk", "add", path, "--server", 1)
         wait_for_disk_state(cluster, path, "up")
 
