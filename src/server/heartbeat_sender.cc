@@ -140,6 +140,7 @@ proto::HeartbeatRequest HeartbeatSender::build_request() {
   request.set_epoch(context_.view.get_epoch());
   store_founding_id(context_.view.get_founding_id(), request);
   request.set_generation_revision(context_.view.get_generation_revision());
+  request.set_complete_revision(context_.view.get_complete_revision().value_or(0));
   *request.mutable_disks() = components_.disks.build_states();
   *request.mutable_disk_heartbeat() = components_.disk_controller.build_heartbeat(
       report_sequence_ == context_.partitions.get_change_count());

@@ -27,6 +27,12 @@ constexpr Duration kSnapshotPushIntervalPerServer = std::chrono::milliseconds(2)
 /// servers at once. So only the first snapshot of a series is pushed.
 constexpr std::size_t kMinServerCountForSinglePush = 100;
 
+/// A page omits an entry that has changed again since, so a partial table may lack a fence.
+template <typename Report>
+std::uint64_t get_complete_revision(const Report& report) {
+  return report.has_complete_revision() ? report.complete_revision() : report.generation_revision();
+}
+
 }  // namespace
 
 UpdateDistributor::UpdateDistributor(const RpcContext& context, const ClusterState& state,
@@ -119,10 +125,10 @@ std::uint64_t UpdateDistributor::get_known_revision(ServerId server_id) const {
 
 bool UpdateDistributor::is_unfenced(ServerId server_id, std::uint64_t revision) const {
   const ServerView& view = tracker_.get_view(server_id);
-  const std::uint64_t* confirmed = find_value(confirmed_revisions_, server_id);
+  const std::uint64_t* confirmed = find_value(complete_revisions_, server_id);
   // Until it hears from a server, a new leader's view has the revision of the election.
   const std::uint64_t reported_revision =
-      view.contact_time == Duration::zero() ? 0 : view.heartbeat.generation_revision();
+      view.contact_time == Duration::zero() ? 0 : get_complete_revision(view.heartbeat);
   return !view.is_stopped &&
          std::max(reported_revision, confirmed == nullptr ? 0 : *confirmed) < revision;
 }
@@ -187,6 +193,8 @@ void UpdateDistributor::stage_update(ServerId server_id, Epoch epoch, RequestCac
     if (reply) {
       std::uint64_t& revision = confirmed_revisions_[server_id];
       revision = std::max(revision, reply->generation_revision());
+      std::uint64_t& complete_revision = complete_revisions_[server_id];
+      complete_revision = std::max(complete_revision, get_complete_revision(*reply));
     }
     completion();
   };

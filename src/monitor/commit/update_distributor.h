@@ -68,6 +68,8 @@ class UpdateDistributor {
   absl::btree_map<ServerId, std::unique_ptr<RpcChannel>> channels_;
   /// The highest revision of the generation table that each server has confirmed in a reply.
   absl::btree_map<ServerId, std::uint64_t> confirmed_revisions_;
+  /// Likewise, the highest of which it has every change.
+  absl::btree_map<ServerId, std::uint64_t> complete_revisions_;
   /// Counts rounds, so that late replies are ignored.
   std::uint64_t round_ = 0;
   Epoch committed_epoch_;

@@ -90,6 +90,20 @@ class UpdateDistributorTest : public MonitorFixture {
   int push_count = 0;
 };
 
+TEST_F(UpdateDistributorTest, ServerBetweenTwoPagesIsNotFenced) {
+  start_cluster(3);
+  advance_time(1s);
+  proto::HeartbeatRequest heartbeat = make_heartbeat(2);
+  heartbeat.set_generation_revision(20);
+  heartbeat.set_complete_revision(5);
+  tracker.record_heartbeat(heartbeat);
+  EXPECT_FALSE(distributor->is_unfenced(2, 5));
+  EXPECT_TRUE(distributor->is_unfenced(2, 10));
+  heartbeat.set_complete_revision(20);
+  tracker.record_heartbeat(heartbeat);
+  EXPECT_FALSE(distributor->is_unfenced(2, 10));
+}
+
 TEST_F(UpdateDistributorTest, PushesTheLastSnapshotOfASeriesInASmallCluster) {
   start_cluster(50);
   edit_volume_repeatedly(40, add_ready_snapshot);

@@ -38,8 +38,12 @@ MapService::MapService(EventLoop& loop, ClusterView& view, RpcServer& rpc_server
   });
   rpc_server.register_method(kStageUpdate, [&view](const auto& request, Responder responder) {
     const Result<void> staged = view.stage_update(request.epoch(), request.update());
+    if (staged && request.update().generations().revision() == view.get_generation_revision()) {
+      view.confirm_revision();
+    }
     proto::StageUpdateReply reply;
     reply.set_generation_revision(view.get_generation_revision());
+    reply.set_complete_revision(view.get_complete_revision().value_or(0));
     responder.send_result(staged.map([&] { return reply; }));
   });
   rpc_server.register_method(kActivateEpoch, [this](const auto& request, Responder responder) {
