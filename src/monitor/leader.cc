@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/map_lookup.h"
@@ -166,8 +167,9 @@ void Leader::edit_map(ChangeDraft& draft) {
   if (assignment == nullptr) {
     return;
   }
-  Reconfiguration reconfiguration(draft, tracker_, *assignment,
-                                  status_.get_holders().has_waiting_request());
+  Reconfiguration reconfiguration(
+      draft, tracker_, *assignment,
+      std::bind_front(&HolderTable::may_request_wait_for, &status_.get_holders()));
   // While servers keep joining, each assignment would be outdated by its own epoch.
   if (!pipeline_.has_map_operations()) {
     reconfiguration.assign_empty_rows();

@@ -1,16 +1,13 @@
 #include "monitor/servers/reconfiguration.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/mutation.h"
 #include "monitor/status/awaited_members.h"
 
 namespace kobalt {
 namespace {
-
-/// A rebalance outlasts a shorter absence of a replica that stays, unless a request waits. A drop
-/// discards the partial copy, and leaves new writes with two copies instead of three.
-constexpr Duration kMaxReplicaAbsence = std::chrono::seconds(15);
 
 /// A moving partition costs its writes a fourth copy, so a server receives about a quarter of the
 /// mean share at a time. Smaller steps would cost more epochs, and leave little to choose sources
@@ -32,13 +29,14 @@ std::size_t get_max_rebalance_begins(const ClusterMap& map, std::size_t waiting_
 }  // namespace
 
 Reconfiguration::Reconfiguration(ChangeDraft& draft, const ServerTracker& tracker,
-                                 const Assignment& assignment, bool has_waiting_request)
+                                 const Assignment& assignment,
+                                 PartitionPredicate may_request_wait_for)
     : draft_(draft),
       state_(draft.get_state()),
       map_(state_.get_map()),
       tracker_(tracker),
       assignment_(assignment),
-      has_waiting_request_(has_waiting_request),
+      may_request_wait_for_(std::move(may_request_wait_for)),
       topology_(map_.servers),
       edit_limit_factor_(std::max<std::size_t>(1, map_.rows.size() / kDefaultPartitionCount)) {
   for (const auto& [server_id, record] : state_.get_servers()) {
@@ -183,12 +181,8 @@ bool Reconfiguration::does_quorum_need_unfilled_target(PartitionId partition_id)
   const PartitionRow& row = map_.rows[partition_id];
   const auto is_absent_replica = [&](ServerId server_id) {
     const CopyState state = tracker_.get_copy_state(server_id, partition_id);
-    const Duration absence = state == CopyState::kDown
-                                 ? tracker_.get_silence(server_id)
-                                 : tracker_.get_view(server_id).assessment.disk_outage.get_total();
     return row.replicas.contains(server_id) &&
-           (state == CopyState::kDown || state == CopyState::kFailed) &&
-           (has_waiting_request_ || absence >= kMaxReplicaAbsence);
+           (state == CopyState::kDown || state == CopyState::kFailed);
   };
   const auto is_unfilled = [&](ServerId server_id) {
     return !row.replicas.contains(server_id) &&
@@ -238,7 +232,10 @@ bool Reconfiguration::is_move_obsolete(PartitionId partition_id) const {
       !is_failed_copy_awaited(tracker_, {.replicas = row.replicas}, partition_id);
   return failed_count > 1 || causes_deadlock || std::ranges::any_of(row.target, is_unusable) ||
          std::ranges::any_of(row.target, is_leaving_and_down) ||
-         does_quorum_need_unfilled_target(partition_id) ||
+         // A drop discards the partial copy, and leaves new writes with two copies instead of
+         // three.
+         (does_quorum_need_unfilled_target(partition_id) && may_request_wait_for_ &&
+          may_request_wait_for_(partition_id)) ||
          !has_usable_majority(row.target, partition_id) ||
          row.target.size() < get_survivors(partition_id).size();
 }

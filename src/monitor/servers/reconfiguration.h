@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,9 +24,11 @@ class Reconfiguration {
   /// A server needs about 0.7 us more for each of its own rows.
   static constexpr std::size_t kMaxMoveEditsPerServer = 1024;
 
-  /// The references outlive this object. `has_waiting_request` says whether any client reports one.
+  using PartitionPredicate = std::function<bool(PartitionId)>;
+
+  /// The references outlive this object. Without `may_request_wait_for`, no request waits.
   Reconfiguration(ChangeDraft& draft, const ServerTracker& tracker, const Assignment& assignment,
-                  bool has_waiting_request = false);
+                  PartitionPredicate may_request_wait_for = nullptr);
 
   /// Sets the rows that hold no data, without a move.
   void assign_empty_rows();
@@ -71,7 +74,7 @@ class Reconfiguration {
   const ClusterMap& map_;
   const ServerTracker& tracker_;
   const Assignment& assignment_;
-  bool has_waiting_request_;
+  PartitionPredicate may_request_wait_for_;
   Topology topology_;
   /// Multiplies both limits of edits. Each epoch costs a pass over all rows, so the number of
   /// epochs of a change must not grow with the partition count.

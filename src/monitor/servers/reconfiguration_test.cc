@@ -27,7 +27,8 @@ class ReconfigurationTest : public MonitorFixture {
   std::vector<ReplicaKey> run_epoch(const ServerSet& planned_servers) {
     assignment = {planned_servers};
     return commit_edit([&](ChangeDraft& draft) {
-      Reconfiguration reconfiguration(draft, tracker, assignment, has_waiting_request);
+      Reconfiguration reconfiguration(draft, tracker, assignment,
+                                      [this](PartitionId /*id*/) { return has_waiting_request; });
       reconfiguration.assign_empty_rows();
       reconfiguration.advance_moves(true);
       return reconfiguration.select_deletable_copies();
@@ -385,10 +386,10 @@ TEST_F(LargeRebuildTest, EditsABoundedNumberOfEachServersRowsPerEpoch) {
 
 TEST_F(ReconfigurationTest, DropsRebalanceWithUnfilledTargetWhileAStayingReplicaIsAbsent) {
   run_epoch({1, 2, 4});
-  advance_time(5s, {1});
+  advance_time(60s, {1});
   run_epoch({1, 2, 4});
-  EXPECT_TRUE(get_row().is_moving()) << "no request waits, and the server may be restarting";
-  advance_time(10s, {1});
+  EXPECT_TRUE(get_row().is_moving()) << "no request waits";
+  has_waiting_request = true;
   run_epoch({1, 2, 4});
   EXPECT_EQ(get_row(), (PartitionRow{.replicas = {1, 2, 3}}));
   run_epoch({1, 2, 5});
@@ -398,12 +399,12 @@ TEST_F(ReconfigurationTest, DropsRebalanceWithUnfilledTargetWhileAStayingReplica
   run_epoch({1, 2, 5});
   ASSERT_TRUE(get_row().is_moving());
   report_copy(2, CopyState::kFailed);
-  has_waiting_request = true;
   run_epoch({1, 2, 5});
   EXPECT_FALSE(get_row().is_moving());
 }
 
 TEST_F(ReconfigurationTest, KeepsCopyOfDroppedTargetUntilTheReplicasReportAgain) {
+  has_waiting_request = true;
   run_epoch({1, 2, 4});
   advance_time(5s, {1});
   run_epoch({1, 2, 4});
@@ -418,7 +419,8 @@ TEST_F(ReconfigurationTest, KeepsCopyOfDroppedTargetUntilTheReplicasReportAgain)
 
 TEST_F(ReconfigurationTest, KeepsRebalanceWithFilledTargetWhileAStayingReplicaIsDown) {
   run_epoch({1, 2, 4});
-  advance_time(20s, {1});
+  advance_time(5s, {1});
+  has_waiting_request = true;
   report_synchronized({4});
   run_epoch({1, 2, 4});
   EXPECT_TRUE(get_row().is_moving());

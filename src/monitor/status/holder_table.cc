@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 
 /// Clients renew every second.
 constexpr Duration kWaitLifetime = 2500ms;
+/// With this many chunks per partition, 98% of the partitions have one.
+constexpr std::uint64_t kAllPartitionsChunkFactor = 4;
 constexpr int kMaxListedVolumeCount = 10'000;
 
 }  // namespace
@@ -60,7 +62,35 @@ void HolderTable::record_snapshot_wait(const Caller& caller,
   }
 }
 
+bool HolderTable::may_request_wait_for(PartitionId partition_id) {
+  if (!is_partition_awaited_.empty()) {
+    return is_partition_awaited_[partition_id];
+  }
+  const ClusterMap& map = state_.get_map();
+  is_partition_awaited_.resize(map.rows.size());
+  std::uint64_t total_chunk_count = 0;
+  for (const auto& [key, wait] : waits_) {
+    const auto& [volume_id, name_suffix, reader] = key;
+    const proto::VolumeRecord* volume = find_value(state_.get_volumes(), volume_id);
+    // The reader of a snapshot seals nothing.
+    if (volume == nullptr || !name_suffix.empty()) {
+      continue;
+    }
+    const std::uint64_t chunk_count = (volume->size_bytes() + kChunkBytes - 1) / kChunkBytes;
+    total_chunk_count += chunk_count;
+    if (total_chunk_count > kAllPartitionsChunkFactor * map.rows.size()) {
+      is_partition_awaited_.assign(map.rows.size(), true);
+      break;
+    }
+    for (ChunkIndex chunk_index = 0; chunk_index < chunk_count; ++chunk_index) {
+      is_partition_awaited_[map.locate_chunk(volume_id, chunk_index)] = true;
+    }
+  }
+  return is_partition_awaited_[partition_id];
+}
+
 void HolderTable::expire_reports() {
+  is_partition_awaited_.clear();
   const Duration now = clock_.get_running_time();
   absl::erase_if(
       waits_, [now](const auto& entry) { return now - entry.second.report_time > kWaitLifetime; });

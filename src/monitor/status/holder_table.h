@@ -5,6 +5,7 @@
 
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include "monitor/gateways/gateway_table.h"
 #include "monitor/status/link_table.h"
@@ -28,7 +29,9 @@ class HolderTable {
   /// Called periodically.
   void expire_reports();
 
-  [[nodiscard]] bool has_waiting_request() const { return !waits_.empty(); }
+  /// Returns whether a volume whose holder reports a waiting request has a chunk in the partition.
+  /// The reports do not say for which chunk it waits.
+  [[nodiscard]] bool may_request_wait_for(PartitionId partition_id);
   void add_to_status(proto::ClusterStatus& status) const;
 
  private:
@@ -46,6 +49,8 @@ class HolderTable {
   LinkTable& links_;
   /// By volume. For a snapshot, also by the suffix @SNAPSHOT and by the client.
   absl::btree_map<std::tuple<VolumeId, std::string, std::string>, Wait> waits_;
+  /// The results of may_request_wait_for by partition id, or empty until its next call.
+  std::vector<bool> is_partition_awaited_;
   /// The holders that have renewed recently, and when.
   absl::flat_hash_map<std::string, Duration> renewal_times_;
 };
