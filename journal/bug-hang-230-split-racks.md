@@ -13,6 +13,9 @@
      This protects the guests if the third rack has no monitor. The longest I/O in both scripts was 30 ms.
 - **Cost.** With three racks, the rebuild of a whole dead rack begins at least 8 s after its failure, which matters only with a shorter `rebuild_delay`.
   A rack that runs, but only some servers reach, is not rebuilt until an operator removes it; status says so.
+- **What the first fix missed.** An independent test of it, run by a model, found three cases. Without gateways nobody probed an unreachable rack, so it was drained under
+  a program that used the library; now servers probe it too. The probes' results expired while the third rack was silent; now their absence counts only with the other two racks running, and 5 s
+  after the last return. The third rack could be rebuilt with the spared servers counted as room.
 - **What remains.** If no monitor hears both sides, the cut-off side cannot attach or snapshot. Its guests keep serving.
 - **Tests.** `tests/cluster/test_split_racks.py`, `SplitRacksTest` and `EchoComparisonTest`.
 

@@ -11,7 +11,6 @@
 #include "monitor/servers/abandoned_copies.h"
 #include "monitor/servers/registration.h"
 #include "monitor/servers/sites.h"
-#include "monitor/servers/split_racks.h"
 #include "placement/topology.h"
 
 namespace kobalt {
@@ -101,9 +100,10 @@ MembershipPolicy::MembershipPolicy(ServerTracker& tracker, const MonitorOptions&
 
 void MembershipPolicy::update_members(ChangeDraft& draft, bool is_salvaging) {
   adopt_reported_sites(draft, tracker_);
-  const ServerIdSet split_servers = assess_split_racks(draft.get_state(), tracker_);
-  replace_lost_servers(draft, split_servers);
-  evacuate_unreachable_servers(draft, split_servers);
+  const SplitRacks split_racks =
+      assess_split_racks(draft.get_state(), tracker_, options_.failure_timeout);
+  replace_lost_servers(draft, split_racks);
+  evacuate_unreachable_servers(draft, split_racks);
   const ClusterState& state = draft.get_state();
   for (const auto& [server_id, entry] : state.get_map().servers) {
     const proto::ServerRecord& record = state.get_servers().at(server_id);
@@ -150,7 +150,7 @@ bool MembershipPolicy::is_settled(const ClusterState& state) const {
   });
 }
 
-void MembershipPolicy::replace_lost_servers(ChangeDraft& draft, const ServerIdSet& split_servers) {
+void MembershipPolicy::replace_lost_servers(ChangeDraft& draft, const SplitRacks& split_racks) {
   const ClusterState& state = draft.get_state();
   ServerIdSet down_servers;
   ServerIdSet silent_servers;
@@ -178,11 +178,8 @@ void MembershipPolicy::replace_lost_servers(ChangeDraft& draft, const ServerIdSe
     const Duration outage = tracker_.get_view(server_id).assessment.outage.get_total();
     const Duration delay = tracker_.get_replacement_delay(server_id);
     if (is_down && (tracker_.get_unexpected_silence(server_id) >= delay || outage >= 2 * delay)) {
-      if (split_servers.contains(server_id)) {
-        spared_servers.insert(server_id);
-      } else if (!awaits_probe(state, tracker_, server_id, options_.failure_timeout)) {
-        lost_servers.insert(server_id);
-      }
+      (split_racks.reachable_ids.contains(server_id) ? spared_servers : lost_servers)
+          .insert(server_id);
     }
   }
   const Result<void> extent = validate_failure_extent(state.get_map(), tracker_, down_servers);
@@ -191,7 +188,7 @@ void MembershipPolicy::replace_lost_servers(ChangeDraft& draft, const ServerIdSe
       down_servers.empty() || (extent && validate_capacity(draft, down_servers));
   for (const ServerId server_id : down_servers) {
     tracker_.edit_assessment(server_id).is_rebuild_refused =
-        !can_rebuild || split_servers.contains(server_id);
+        !can_rebuild || split_racks.reachable_ids.contains(server_id);
   }
   if (lost_servers.empty() && (extent || !is_any_overdue)) {
     set_refusal_reason(
@@ -204,9 +201,12 @@ void MembershipPolicy::replace_lost_servers(ChangeDraft& draft, const ServerIdSe
                           state.get_map().servers.at(*spared_servers.begin()).rack));
     return;
   }
+  // The spared servers cannot take copies either.
+  ServerIdSet absent_servers = lost_servers;
+  absent_servers.insert(spared_servers.begin(), spared_servers.end());
   // Heartbeats that are only late must not hide a lasting reason from the status.
   const Result<void> validity =
-      extent.and_then([&] { return validate_capacity(draft, lost_servers); }).and_then([&] {
+      extent.and_then([&] { return validate_capacity(draft, absent_servers); }).and_then([&] {
         return validate_failure_extent(state.get_map(), tracker_, silent_servers);
       });
   if (!validity) {
@@ -215,7 +215,9 @@ void MembershipPolicy::replace_lost_servers(ChangeDraft& draft, const ServerIdSe
   }
   refusal_reason_.clear();
   for (const ServerId server_id : lost_servers) {
-    replace_server(draft, server_id);
+    if (!split_racks.undecided_ids.contains(server_id)) {
+      replace_server(draft, server_id);
+    }
   }
 }
 
@@ -226,7 +228,7 @@ void MembershipPolicy::set_refusal_reason(std::string reason) {
 }
 
 void MembershipPolicy::evacuate_unreachable_servers(const ChangeDraft& draft,
-                                                    const ServerIdSet& split_servers) {
+                                                    const SplitRacks& split_racks) {
   const ClusterState& state = draft.get_state();
   ServerIdSet unreachable_servers;
   ServerIdSet evacuated_servers;
@@ -246,7 +248,9 @@ void MembershipPolicy::evacuate_unreachable_servers(const ChangeDraft& draft,
   for (const ServerId server_id : unreachable_servers) {
     ServerAssessment& assessment = tracker_.edit_assessment(server_id);
     if (assessment.unreachable_time.get_total() < options_.rebuild_delay ||
-        split_servers.contains(server_id) || running_count > state.get_map().servers.size() / 100 ||
+        split_racks.reachable_ids.contains(server_id) ||
+        split_racks.undecided_ids.contains(server_id) ||
+        running_count > state.get_map().servers.size() / 100 ||
         !evacuated_servers.insert(server_id).second) {
       continue;
     }

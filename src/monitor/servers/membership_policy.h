@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "monitor/servers/server_tracker.h"
+#include "monitor/servers/split_racks.h"
 #include "monitor/state/change_draft.h"
 
 namespace kobalt {
@@ -47,9 +48,8 @@ class MembershipPolicy {
     CapacityByLabel site_capacities;
   };
 
-  /// Both spare `split_servers`, the result of assess_split_racks.
-  void replace_lost_servers(ChangeDraft& draft, const ServerIdSet& split_servers);
-  void evacuate_unreachable_servers(const ChangeDraft& draft, const ServerIdSet& split_servers);
+  void replace_lost_servers(ChangeDraft& draft, const SplitRacks& split_racks);
+  void evacuate_unreachable_servers(const ChangeDraft& draft, const SplitRacks& split_racks);
   void set_refusal_reason(std::string reason);
   void replace_server(ChangeDraft& draft, ServerId server_id);
   /// Whether the server is down, and has been silent since an operator removed it.

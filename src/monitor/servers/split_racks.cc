@@ -1,5 +1,6 @@
 #include "monitor/servers/split_racks.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "monitor/servers/plan_cache.h"
@@ -14,7 +15,8 @@ constexpr Duration kProbeDurationPerServer = std::chrono::milliseconds(10);
 
 }  // namespace
 
-absl::btree_set<ServerId> assess_split_racks(const ClusterState& state, ServerTracker& tracker) {
+SplitRacks assess_split_racks(const ClusterState& state, ServerTracker& tracker,
+                              Duration failure_timeout) {
   const auto& servers = state.get_map().servers;
   std::vector<ServerId> suspect_ids;
   for (const auto& [server_id, entry] : servers) {
@@ -32,7 +34,13 @@ absl::btree_set<ServerId> assess_split_racks(const ClusterState& state, ServerTr
   const Topology topology(servers);
   const auto get_rack = [&](ServerId server_id) { return topology.get_location(server_id).rack; };
   absl::btree_set<std::uint32_t> receiving_racks;
+  absl::btree_set<std::uint32_t> running_racks;
+  Duration last_up_time{};
   for (const auto& [server_id, entry] : servers) {
+    if (tracker.is_up(server_id)) {
+      running_racks.insert(get_rack(server_id));
+      last_up_time = std::max(last_up_time, tracker.get_view(server_id).up_time);
+    }
     if (entry.weight > 0 && can_receive_replicas(tracker, server_id)) {
       receiving_racks.insert(get_rack(server_id));
     }
@@ -53,17 +61,23 @@ absl::btree_set<ServerId> assess_split_racks(const ClusterState& state, ServerTr
       split_racks.insert(get_rack(server_id));
     }
   }
-  std::erase_if(suspect_ids, [&](ServerId id) { return !split_racks.contains(get_rack(id)); });
-  return {suspect_ids.begin(), suspect_ids.end()};
-}
-
-bool awaits_probe(const ClusterState& state, const ServerTracker& tracker, ServerId server_id,
-                  Duration failure_timeout) {
-  const ServerView& view = tracker.get_view(server_id);
-  return view.assessment.needs_probe &&
-         tracker.get_running_time() - view.contact_time <
-             failure_timeout + kProbeDuration +
-                 kProbeDurationPerServer * std::ssize(state.get_map().servers);
+  const Duration probe_duration = kProbeDuration + kProbeDurationPerServer * std::ssize(servers);
+  const std::size_t min_rack_count =
+      std::min<std::size_t>(topology.get_rack_count(), kReplicaCount);
+  SplitRacks result;
+  for (const ServerId server_id : suspect_ids) {
+    const std::uint32_t rack = get_rack(server_id);
+    const Duration down_time = tracker.is_up(server_id)
+                                   ? Duration()
+                                   : tracker.get_view(server_id).contact_time + failure_timeout;
+    if (split_racks.contains(rack)) {
+      result.reachable_ids.insert(server_id);
+    } else if (running_racks.size() + (running_racks.contains(rack) ? 0 : 1) < min_rack_count ||
+               tracker.get_running_time() < std::max(down_time, last_up_time) + probe_duration) {
+      result.undecided_ids.insert(server_id);
+    }
+  }
+  return result;
 }
 
 }  // namespace kobalt

@@ -9,13 +9,17 @@
 
 namespace kobalt {
 
-/// Sets ServerAssessment::needs_probe for the servers whose replacement could give up the
-/// separation of racks. Returns those of them whose rack has answered a probe.
-absl::btree_set<ServerId> assess_split_racks(const ClusterState& state, ServerTracker& tracker);
+/// Servers whose replacement could give up the separation of racks, and which therefore stay.
+struct SplitRacks {
+  /// Their rack has answered a probe.
+  absl::btree_set<ServerId> reachable_ids;
+  /// No probe could have shown that yet, because a server has just failed or returned, or because a
+  /// second rack is down.
+  absl::btree_set<ServerId> undecided_ids;
+};
 
-/// Returns whether the server is down and needs a probe, of which this leader can have no result
-/// yet.
-bool awaits_probe(const ClusterState& state, const ServerTracker& tracker, ServerId server_id,
-                  Duration failure_timeout);
+/// Also sets ServerAssessment::needs_probe.
+SplitRacks assess_split_racks(const ClusterState& state, ServerTracker& tracker,
+                              Duration failure_timeout);
 
 }  // namespace kobalt

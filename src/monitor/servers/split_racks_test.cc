@@ -54,6 +54,7 @@ class SplitRacksTest : public MonitorFixture {
           proto::LinkSample& sample = *report.add_samples();
           sample.set_server_id(target.server_id());
           sample.set_echo_count(target.server_id() == reachable_server_id ||
+                                        (are_servers_connected && !prober_id.is_gateway()) ||
                                         network(rack, static_cast<int>(target.server_id() % 3))
                                     ? 1
                                     : 0);
@@ -78,6 +79,8 @@ class SplitRacksTest : public MonitorFixture {
   std::map<ProberId, proto::ProbeOrders> orders;
   /// Every prober reaches it.
   ServerId reachable_server_id = 0;
+  /// The network then applies only to gateways.
+  bool are_servers_connected = false;
 };
 
 TEST_F(SplitRacksTest, RackIsReplacedOnlyOnceNoServerReachesIt) {
@@ -114,6 +117,7 @@ TEST_F(SplitRacksTest, RackIsEvacuatedOnlyOnceNoGatewayNeedsIt) {
   ASSERT_EQ(table.get_reachability(1), Reachability::kUnreachable);
   EXPECT_FALSE(tracker.get_view(1).assessment.is_evacuated);
   orders.erase({.gateway_name = "1"});
+  are_servers_connected = true;
   run_cluster(20s, {}, is_reachable_in_split);
   EXPECT_TRUE(tracker.get_view(1).assessment.is_evacuated);
 }
@@ -128,6 +132,42 @@ TEST_F(SplitRacksTest, UnreachableServerStaysAlthoughItsRackHasAnotherReceiver) 
   ASSERT_EQ(table.get_reachability(1), Reachability::kUnreachable);
   ASSERT_EQ(table.get_reachability(7), Reachability::kReachable);
   EXPECT_FALSE(tracker.get_view(1).assessment.is_evacuated);
+}
+
+TEST_F(SplitRacksTest, RackStaysWhileAndAfterTheThirdOneIsSilent) {
+  run_cluster(30s, {1, 4}, is_reachable_in_split);
+  run_cluster(30s, {1, 3, 4, 6},
+              [](int prober_rack, int server_rack) { return prober_rack == server_rack; });
+  run_cluster(30s, {1, 4}, is_reachable_in_split);
+  EXPECT_FALSE(is_replaced(1) || is_replaced(3) || is_replaced(4) || is_replaced(6));
+}
+
+TEST_F(SplitRacksTest, ThirdRackIsNotRebuiltIntoTheLeadersBesideASplit) {
+  commit_edit([](ChangeDraft& draft) {
+    for (const ServerId server_id : {4, 6}) {
+      draft.edit_record(server_id).set_membership(proto::MEMBERSHIP_DRAINING);
+      update_weight(draft, server_id);
+    }
+  });
+  add_server(8, 2);
+  run_cluster(30s, {1, 4, 6}, is_reachable_in_split);
+  run_cluster(30s, {1, 3, 4, 6},
+              [](int prober_rack, int server_rack) { return prober_rack == server_rack; });
+  EXPECT_FALSE(is_replaced(1) || is_replaced(3));
+}
+
+TEST_F(SplitRacksTest, UnreachableRackStaysWithoutGateways) {
+  for (const ServerId server_id : {8, 11, 14}) {
+    add_server(server_id, 2);
+    orders[{.server_id = server_id}];
+  }
+  run_cluster(60s, {}, is_reachable_in_split);
+  ASSERT_EQ(table.get_reachability(1), Reachability::kUnreachable);
+  EXPECT_FALSE(tracker.get_view(1).assessment.is_evacuated);
+  run_cluster(30s, {}, [](int prober_rack, int server_rack) {
+    return (prober_rack == 1) == (server_rack == 1);
+  });
+  EXPECT_TRUE(tracker.get_view(1).assessment.is_evacuated);
 }
 
 }  // namespace

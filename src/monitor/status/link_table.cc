@@ -47,15 +47,20 @@ LinkState classify_sample(const proto::LinkSample& sample) {
                                                                          : LinkState::kGood;
 }
 
-/// If so, the prober may need `server_id` for its quorums.
+bool are_in_different_racks(const ClusterMap& map, ServerId first_id, ServerId second_id) {
+  const ServerEntry* first = find_value(map.servers, first_id);
+  const ServerEntry* second = find_value(map.servers, second_id);
+  return first != nullptr && second != nullptr &&
+         (first->rack != second->rack || first->site != second->site);
+}
+
+/// If so, a client with those links may need `server_id` for its quorums.
 bool has_failed_link_to_other_rack(const absl::btree_map<ServerId, Link>& links,
                                    const ClusterMap& map, ServerId server_id) {
-  const ServerEntry* server = find_value(map.servers, server_id);
-  return server != nullptr && std::ranges::any_of(links, [&](const auto& entry) {
-           const ServerEntry* other = find_value(map.servers, entry.first);
-           return entry.second.state == LinkState::kFailed && other != nullptr &&
-                  (other->rack != server->rack || other->site != server->site);
-         });
+  return std::ranges::any_of(links, [&](const auto& entry) {
+    return entry.second.state == LinkState::kFailed &&
+           are_in_different_racks(map, entry.first, server_id);
+  });
 }
 
 }  // namespace
@@ -113,13 +118,24 @@ bool LinkTable::is_up(ServerId server_id) const {
   return state_.get_map().servers.contains(server_id) && tracker_.is_up(server_id);
 }
 
+bool LinkTable::does_reply_show_split(const ProberId& prober_id, ServerId server_id) const {
+  const ClusterMap& map = state_.get_map();
+  if (prober_id.is_gateway()) {
+    return has_failed_link_to_other_rack(links_.at(prober_id), map, server_id);
+  }
+  // Programs that use the library send no probes, so the server's own links stand for theirs.
+  const auto* own_links = find_value(links_, ProberId{.server_id = server_id});
+  return !is_up(server_id) ||
+         (own_links != nullptr && has_failed_link_to_other_rack(*own_links, map, server_id) &&
+          are_in_different_racks(map, prober_id.server_id, server_id));
+}
+
 void LinkTable::record_sample(const ProberId& prober_id, const proto::LinkSample& sample) {
   const auto server_id = static_cast<ServerId>(sample.server_id());
   const Duration now = tracker_.get_running_time();
   if (sample.echo_count() > 0 &&
       absl::c_binary_search(requested_ids_[prober_id.is_gateway()], server_id) &&
-      (!prober_id.is_gateway() ||
-       has_failed_link_to_other_rack(links_.at(prober_id), state_.get_map(), server_id))) {
+      does_reply_show_split(prober_id, server_id)) {
     reply_times_[server_id] = now;
   }
   if (!is_up(server_id)) {
@@ -206,7 +222,10 @@ void LinkTable::update_diagnosis() {
       up_server_ids_.push_back(server_id);
     }
     if (tracker_.get_view(server_id).assessment.needs_probe) {
-      requested_ids_[tracker_.is_up(server_id)].push_back(server_id);
+      requested_ids_[0].push_back(server_id);
+      if (tracker_.is_up(server_id)) {
+        requested_ids_[1].push_back(server_id);
+      }
     }
   }
   expire_entries();

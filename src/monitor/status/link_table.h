@@ -32,8 +32,8 @@ class LinkTable {
   /// given up yet.
   [[nodiscard]] bool awaits_verification(ServerId server_id) const;
   [[nodiscard]] Reachability get_reachability(ServerId server_id) const;
-  /// Whether a server with ServerAssessment::needs_probe has recently answered another server if it
-  /// is down, or, if it is up, a gateway that fails to reach another rack.
+  /// Whether a server with ServerAssessment::needs_probe has recently answered a probe that shows
+  /// it to be on one side of a split.
   [[nodiscard]] bool is_partly_reachable(ServerId server_id) const {
     return reply_times_.contains(server_id);
   }
@@ -50,6 +50,7 @@ class LinkTable {
   };
 
   [[nodiscard]] bool is_up(ServerId server_id) const;
+  [[nodiscard]] bool does_reply_show_split(const ProberId& prober_id, ServerId server_id) const;
   void record_sample(const ProberId& prober_id, const proto::LinkSample& sample);
   void select_targets(const ProberId& prober_id, Prober& prober, proto::ProbeOrders& orders);
   void expire_entries();
