@@ -31,8 +31,8 @@ TEST_F(ServiceDirectoryTest, KeepsAddedOptionsInEverySyntaxOfSystemd) {
                            "ARGUMENTS='--address old\n  --api-address host:8400'",
                            "ARGUMENTS=--address=old \\\n--api-address host:8400\nOTHER=--x\n",
                            "ARGUMENTS=\"--address=old \" --api-address host:8400\n",
-                           "# It's --y\n#ARGUMENTS=\"--z\"\nARGUMENTS=--x\n"
-                           "ARGUMENTS=\"--api-address\thost:8400\"\n"}) {
+                           "ARGUMENTS=--x\nARGUMENTS=\"--api-address\thost:8400\"\n",
+                           "# It's --y\nARGUMENTS=\"--api-address host:8400\"\n#ARGUMENTS=--z\n"}) {
     EXPECT_THAT(merge_arguments(text, {"--address=new"}),
                 ElementsAre("--address=new", "--api-address", "host:8400"))
         << text;
