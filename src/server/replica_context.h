@@ -55,11 +55,12 @@ struct ReplicaContext {
   [[nodiscard]] RecoveryState get_volume_recovery(PartitionId partition_id,
                                                   VolumeId volume_id) const {
     const RecoveryState recovery = partitions.get_recovery(partition_id);
-    const bool is_verified =
-        (recovery == RecoveryState::kUnverified || recovery == RecoveryState::kTrusted) &&
-        holder_reports.is_volume_verified(
-            get_settled_revision(partitions.get_disk(partition_id).get_record(), partition_id),
-            volume_id);
+    if (recovery != RecoveryState::kUnverified && recovery != RecoveryState::kTrusted) {
+      return recovery;
+    }
+    const std::optional<std::uint64_t> revision =
+        get_settled_revision(partitions.get_disk(partition_id).get_record(), partition_id);
+    const bool is_verified = revision && holder_reports.is_volume_verified(*revision, volume_id);
     return is_verified ? RecoveryState::kDiskPassed : recovery;
   }
   /// Whether the server may have lost a write to the chunk with the last commits of its disk.

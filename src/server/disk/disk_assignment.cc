@@ -111,6 +111,10 @@ void DiskAssignment::list_partition(Disk& disk, PartitionId partition_id) {
   // The commit that first listed the partition may be among those that a disk has lost.
   if (std::ranges::any_of(disks_, is_log_end_unverified)) {
     set_partition(*disk.get_record().mutable_unverified_partitions(), partition_id, true);
+    // It may have been the commit of a move between disks, whose source is deleted.
+    if (disks_.size() > 1) {
+      mark_unsettled_copy(disk.get_record(), partition_id);
+    }
   }
 }
 

@@ -43,6 +43,15 @@ void mark_listed_copies(proto::DiskRecord& record) {
   record.set_unverified_partitions(record.partitions());
 }
 
+void mark_unsettled_copy(proto::DiskRecord& record, PartitionId partition_id) {
+  clear_unverified_mark(record, partition_id);
+  set_partition(*record.mutable_unverified_partitions(), partition_id, true);
+  auto& groups = *record.mutable_later_unverified_copies();
+  const auto group = std::ranges::find(groups, 0U, &proto::UnverifiedCopies::settled_revision);
+  set_partition(*(group == groups.end() ? *groups.Add() : *group).mutable_partitions(),
+                partition_id, true);
+}
+
 void clear_unverified_mark(proto::DiskRecord& record, PartitionId partition_id) {
   set_partition(*record.mutable_unverified_partitions(), partition_id, false);
   for (proto::UnverifiedCopies& group : *record.mutable_later_unverified_copies()) {
@@ -61,12 +70,16 @@ bool are_marks_pending(const proto::DiskRecord& record) {
          (record.incarnations().empty() || !record.incarnations().rbegin()->is_registered());
 }
 
-std::uint64_t get_settled_revision(const proto::DiskRecord& record, PartitionId partition_id) {
+std::optional<std::uint64_t> get_settled_revision(const proto::DiskRecord& record,
+                                                  PartitionId partition_id) {
   const auto& groups = record.later_unverified_copies();
   const auto group = std::ranges::find_if(groups, [&](const proto::UnverifiedCopies& copies) {
     return contains_partition(copies.partitions(), partition_id);
   });
-  return group == groups.end() ? record.settled_generation_revision() : group->settled_revision();
+  if (group == groups.end()) {
+    return record.settled_generation_revision();
+  }
+  return group->settled_revision() == 0 ? std::nullopt : std::optional(group->settled_revision());
 }
 
 bool can_settle_revision(const proto::DiskRecord& record, std::uint64_t revision,

@@ -35,6 +35,18 @@ TEST(UnverifiedMarksTest, EachCopyKeepsTheRevisionOfItsFirstRestart) {
   }
 }
 
+TEST(UnverifiedMarksTest, UnsettledCopyHasNoRevisionAcrossRestarts) {
+  proto::DiskRecord record = make_marked_record(2, 100);
+  mark_unsettled_copy(record, 1);
+  settle_revision(record, 101);
+  mark_listed_copies(record);
+  EXPECT_EQ(get_settled_revision(record, 0), 100U);
+  EXPECT_EQ(get_settled_revision(record, 1), std::nullopt);
+  clear_unverified_mark(record, 1);
+  mark_listed_copies(record);
+  EXPECT_EQ(get_settled_revision(record, 1), 101U);
+}
+
 TEST(UnverifiedMarksTest, TheFieldOfEarlierReleasesAdvancesOnlyWithoutMarks) {
   proto::DiskRecord record = make_marked_record(1, 100);
   EXPECT_FALSE(can_settle_revision(record, 101, /*may_store_later_revision=*/false));
